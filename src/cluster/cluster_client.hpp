@@ -78,6 +78,10 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Returns the connected node that announced leadership of `partition_id` in the highest known
   /// term and has not resigned.
   [[nodiscard]] std::optional<NodeId> find_leader(PartitionId partition_id) const;
+  /// Returns the highest announced term of `partition_id`, or 0.
+  [[nodiscard]] Term get_leader_term(PartitionId partition_id) const {
+    return leaders_.contains(partition_id) ? leaders_.at(partition_id).term : Term{};
+  }
   /// Returns a lower bound, on the local clock, of the start of the leader's process.
   [[nodiscard]] Instant get_leader_start_time(PartitionId partition_id) const;
   /// Returns true if `node_id` is this node or has an open link to it.

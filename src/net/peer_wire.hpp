@@ -14,7 +14,7 @@
 /// receiving kProbe. A link is open at one end once its first kProbeReply arrives.
 namespace tickarena::peer_wire {
 
-inline constexpr uint16_t kVersion = 4;
+inline constexpr uint16_t kVersion = 5;
 inline constexpr size_t kHeaderSize = 6;
 
 enum class FrameType : uint8_t {

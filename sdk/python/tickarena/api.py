@@ -1,6 +1,7 @@
 """Arenas, links, rosters and experiments, over HTTP."""
 
 import dataclasses
+import secrets
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -108,6 +109,8 @@ class Api:
 
     def __init__(self, link: str) -> None:
         self._link = parse_link(link)
+        # The idempotency key of each save that has not succeeded, by its arguments.
+        self._save_keys: dict[tuple[object, ...], str] = {}
 
     def create_arena(self, name: str, scene: dict[str, Any] | str) -> ArenaDetails:
         """`scene` is a scene document, or the text of a scene file."""
@@ -171,10 +174,17 @@ class Api:
     def save_experiment(
         self, arena_id: int, name: str, first_tick: int | None = None, last_tick: int | None = None
     ) -> Experiment:
-        """The range defaults to all verified ticks."""
-        body = {"name": name, "first_tick": first_tick, "last_tick": last_tick}
+        """The range defaults to all verified ticks.
+
+        A call that repeats a failed one returns the experiment that the failed one may have saved.
+        """
+        fields = {"name": name, "first_tick": first_tick, "last_tick": last_tick}
+        request = (arena_id, repr(fields))
+        key = self._save_keys.setdefault(request, secrets.token_hex(8))
         path = f"/v1/arenas/{arena_id}/experiments"
-        return _read_record(Experiment, self._request_json("POST", path, body))
+        saved = self._request_json("POST", path, {**fields, "idempotency_key": key})
+        self._save_keys.pop(request, None)
+        return _read_record(Experiment, saved)
 
     def list_experiments(self, arena_id: int) -> list[Experiment]:
         response = self._request_json("GET", f"/v1/arenas/{arena_id}/experiments")

@@ -118,6 +118,9 @@ export interface ShareLink {
 
 /** The HTTP API; docs/http-api.md names the role that each call needs. Failures are TickarenaErrors. */
 export class Api {
+  /** The idempotency key of each save that has not succeeded, by its arguments. */
+  private readonly saveKeys = new Map<string, string>();
+
   constructor(readonly endpoint: Endpoint) {}
 
   /** `scene` is a scene document, or the text of a scene file. */
@@ -167,14 +170,24 @@ export class Api {
     await requestChange(this.endpoint, "DELETE", path);
   }
 
-  /** The range defaults to all verified ticks. Fails with "conflict" if `name` has another range. */
-  saveExperiment(
+  /**
+   * The range defaults to all verified ticks. Fails with "conflict" if `name` has another range.
+   * A call that repeats a failed one returns the experiment that the failed one may have saved.
+   */
+  async saveExperiment(
     arenaId: number,
     name: string,
     range: { firstTick?: number; lastTick?: number } = {},
   ): Promise<Experiment> {
-    const body = { name, first_tick: range.firstTick, last_tick: range.lastTick };
-    return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/experiments`, body);
+    const fields = { name, first_tick: range.firstTick, last_tick: range.lastTick };
+    const request = JSON.stringify([arenaId, fields]);
+    const key = this.saveKeys.get(request) ?? Math.random().toString(36).slice(2);
+    this.saveKeys.set(request, key);
+    const path = `/v1/arenas/${arenaId}/experiments`;
+    const body = { ...fields, idempotency_key: key };
+    const experiment = await requestJson<Experiment>(this.endpoint, "POST", path, body);
+    this.saveKeys.delete(request);
+    return experiment;
   }
 
   async listExperiments(arenaId: number): Promise<Experiment[]> {

@@ -1,10 +1,14 @@
 #include "app/cli/experiment_commands.hpp"
 
+#include <random>
+
 #include "app/cli/experiment_source.hpp"
 #include "app/cli/table.hpp"
 
 namespace tickarena::cli {
 namespace {
+
+constexpr int kSaveAttemptCountMax = 3;
 
 std::string get_list_path(uint64_t arena_id) {
   return fmt::format("/v1/arenas/{}/experiments", arena_id);
@@ -28,15 +32,22 @@ Json add_source(Json experiment) {
 
 Result<void> save_experiment(ApiClient& client, uint64_t arena_id,
                              const SaveExperimentOptions& options, bool prints_json) {
-  Json body = {{"name", options.name}};
+  std::random_device random_device;
+  Json body = {{"name", options.name},
+               {"idempotency_key", fmt::format("{}-{}", random_device(), random_device())}};
   if (options.first_tick) {
     body["first_tick"] = *options.first_tick;
   }
   if (options.last_tick) {
     body["last_tick"] = *options.last_tick;
   }
-  return print_object(request_json(client, "POST", get_list_path(arena_id), body).map(add_source),
-                      prints_json);
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<Json> saved = request_json(client, "POST", get_list_path(arena_id), body);
+    if (saved || saved.error().code != ErrorCode::kTimeout ||
+        attempt_count == kSaveAttemptCountMax) {
+      return print_object(saved.map(add_source), prints_json);
+    }
+  }
 }
 
 Result<void> list_experiments(ApiClient& client, uint64_t arena_id, bool prints_json) {

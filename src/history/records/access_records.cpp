@@ -132,8 +132,10 @@ Result<pb::ShareLink> create_link(pb::ArenaRecord& arena, const pb::AccessChange
   if (link.parent_link_id() != 0 && (parent == nullptr || parent->is_revoked())) {
     return make_revoked_link_error(link.parent_link_id());
   }
-  const int link_count = entry_version >= 2 ? evict_link(access, link.created_at_unix_s())
-                                            : prune_links(access, link.created_at_unix_s());
+  const int64_t unix_s =
+      change.has_eviction_unix_s() ? change.eviction_unix_s() : link.created_at_unix_s();
+  const int link_count =
+      entry_version >= 2 ? evict_link(access, unix_s) : prune_links(access, unix_s);
   if (link_count >= kLinkCountMax) {
     return make_error(ErrorCode::kLimitExceeded,
                       "arena_id={} has the maximum of {} valid links; revoke one", arena.arena_id(),

@@ -13,7 +13,7 @@ namespace tickarena {
 
 /// The format of SequencerEntry, SequencerSnapshot and a stored ArenaRecord. Earlier versions are
 /// still read, and their entries are applied by the rules of their version.
-inline constexpr uint32_t kPartitionFormatVersion = 2;
+inline constexpr uint32_t kPartitionFormatVersion = 3;
 
 [[nodiscard]] constexpr bool is_supported_partition_format(uint32_t format_version) {
   return format_version >= 1 && format_version <= kPartitionFormatVersion;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <chrono>
-
 #include "base/error.hpp"
 #include "proto/partition.pb.h"
 
@@ -10,8 +8,6 @@ namespace tickarena {
 /// Per arena; a further save fails with kLimitExceeded. It decides the effect of a log entry, so a
 /// change needs a new kPartitionFormatVersion.
 inline constexpr int kExperimentCountMax = 100;
-/// A save without last_tick counts as a retry if its name and first tick were saved this recently.
-inline constexpr std::chrono::seconds kSaveRetryWindow{120};
 
 /// Applies `record`, which saves or deletes an experiment, and returns that experiment. Changes
 /// nothing on failure. The caller updates the blobs.

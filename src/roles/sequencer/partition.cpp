@@ -50,6 +50,7 @@ void Partition::apply_entry(const CommittedEntry& entry) {
   blobs_->set_applied_index(entry.index);
   state_.begin_entry(entry.index, parsed);
   record_suspension_times(parsed);
+  save_ages_.add_entry(entry.term, parsed);
   if (leader_ == nullptr) {
     state_.apply_entry(parsed, nullptr);
     return;
@@ -114,7 +115,7 @@ void Partition::send_deletion_notice(ArenaId arena_id, LogIndex index,
 
 void Partition::on_leadership_gained(Term term) {
   leader_ = std::make_unique<PartitionLeader>(node_, partition_id_, term, state_, *blobs_,
-                                              suspension_times_);
+                                              suspension_times_, save_ages_);
   std::vector<pb::TermEnd> term_ends;
   for (const EntryDigest& digest : node_.log_host.find_term_ends(partition_id_)) {
     pb::TermEnd& term_end = term_ends.emplace_back();
@@ -211,6 +212,7 @@ void Partition::maintain_blobs() {
   blobs_->retry_failed_writes();
   backfill_.poll();
   deletion_poller_.query_next_shards();
+  save_ages_.update_proposal_time();
   if (blobs_->get_write_count() - snapshot_write_count_ >=
       std::max<uint64_t>(kSnapshotWriteCount, state_.get_arenas().size())) {
     node_.log_host.request_snapshot(partition_id_);

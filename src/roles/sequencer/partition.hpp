@@ -68,6 +68,7 @@ class Partition final : public StateMachine {
   std::shared_ptr<PartitionBlobs> blobs_;
   PartitionState state_;
   SuspensionTimes suspension_times_;
+  SaveAgeTracker save_ages_{node_, state_, partition_id_};
   std::unique_ptr<PartitionLeader> leader_;
   PartitionBackfill backfill_;
   DeletionPoller deletion_poller_;

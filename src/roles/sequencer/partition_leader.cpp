@@ -23,8 +23,10 @@ constexpr size_t kEntryRecordBytesMax = 256 << 10;
 
 PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
                                  const PartitionState& state, PartitionBlobs& blobs,
-                                 const SuspensionTimes& suspension_times)
+                                 const SuspensionTimes& suspension_times,
+                                 const SaveAgeTracker& save_ages)
     : context_{node, partition_id, term, state, blobs, suspension_times},
+      arena_service_(context_, live_arenas_, archiver_, save_ages),
       deadline_(node.environment.get_time()),
       load_measured_at_(deadline_) {
   for (const auto& [arena_id, arena] : state.get_arenas()) {

@@ -21,7 +21,7 @@ class PartitionLeader final : public StateObserver {
  public:
   PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
                   const PartitionState& state, PartitionBlobs& blobs,
-                  const SuspensionTimes& suspension_times);
+                  const SuspensionTimes& suspension_times, const SaveAgeTracker& save_ages);
 
   /// Closes the partition's connections and fails its requests. Destruction must follow.
   void resign();
@@ -94,7 +94,7 @@ class PartitionLeader final : public StateObserver {
   boost::unordered_flat_map<uint64_t, LiveArena*> live_arena_index_;
   ReplicaFeed feed_{context_};
   ArenaArchiver archiver_{context_, live_arenas_};
-  ArenaService arena_service_{context_, live_arenas_, archiver_};
+  ArenaService arena_service_;
   /// The `watched_at_ns` of the watches that wait for a majority or for their arena to be loaded.
   std::multimap<std::pair<NodeId, ArenaId>, int64_t> deferred_watches_;
   /// The arena and subject of each SessionOpening that is pending or proposed.

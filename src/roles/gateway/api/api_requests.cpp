@@ -333,7 +333,8 @@ Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader
 }
 
 Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDescription& arena) {
-  const Result<json> object = parse_object(body, {"name", "first_tick", "last_tick"});
+  const Result<json> object =
+      parse_object(body, {"name", "first_tick", "last_tick", "idempotency_key"});
   TICKARENA_RETURN_IF_ERROR(object);
   const Result<std::string> name = read_new_name(*object);
   TICKARENA_RETURN_IF_ERROR(name);
@@ -350,7 +351,10 @@ Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDe
         "first_tick={} and last_tick={} are not a range within {} to verified_tick={}", *first_tick,
         *last_tick, arena.first_tick(), arena.verified_tick());
   }
+  const Result<std::string> key = read_idempotency_key(*object, body, 0);
+  TICKARENA_RETURN_IF_ERROR(key);
   pb::Experiment experiment;
+  experiment.set_idempotency_key(*key);
   experiment.set_name(*name);
   experiment.set_first_tick(*first_tick);
   experiment.set_last_tick(*last_tick);

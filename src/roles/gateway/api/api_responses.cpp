@@ -218,7 +218,8 @@ HttpResponse make_link_list_response(const pb::ShareLinkList& list,
                                      std::chrono::sys_seconds wall_time) {
   Json links = Json::array();
   for (const pb::ShareLink& link : list.links()) {
-    if (link.expires_at_unix_s() > wall_time.time_since_epoch().count()) {
+    if (link.expires_at_unix_s() >
+        std::min(wall_time.time_since_epoch().count(), list.leader_unix_s())) {
       links.push_back(
           {{"id", link.link_id()},
            {"role", link.role()},

@@ -2,7 +2,6 @@
 
 #include "history/records/creation_keys.hpp"
 #include "history/records/engine_records.hpp"
-#include "history/records/experiment_records.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/api/arena_endpoints.hpp"
@@ -12,9 +11,6 @@
 namespace tickarena {
 namespace {
 
-/// More verified ticks after a save's last one prove that kSaveRetryWindow has ended, whatever the
-/// wall clocks show. The margin covers ticks that were committed but not verified at the save.
-constexpr uint64_t kSaveRetryTickCountMax = (kSaveRetryWindow + 10s) / kTickPeriod;
 /// A command may be acknowledged for a tick this far ahead.
 constexpr uint64_t kAwaitedTickCountMax = 120;
 /// As the verified tick, it lets a parser accept any tick, and marks a request that names none.
@@ -52,6 +48,22 @@ Result<void> check_page_version(const Bytes& bytes, physics::EngineVersion versi
     return {};
   }
   return check_engine_upgrades(page, version_max);
+}
+
+/// Returns true if `requested` repeats the request for `saved`, which is an element of `list`.
+bool is_repeated_save(const pb::Experiment& requested, const pb::Experiment& saved,
+                      const pb::ExperimentList& list) {
+  const bool has_key = !requested.idempotency_key().empty();
+  if (has_key && requested.idempotency_key() == saved.idempotency_key()) {
+    return true;
+  }
+  const bool has_same_end =
+      requested.last_tick() == kOpenEnd
+          ? !has_key && !saved.has_explicit_end() &&
+                std::ranges::count(list.recent_ids(), saved.experiment_id()) != 0
+          : saved.last_tick() == requested.last_tick();
+  return saved.name() == requested.name() && saved.first_tick() == requested.first_tick() &&
+         has_same_end;
 }
 
 /// Identifies the arena or experiment. A restored copy reuses the ticks and experiment ids that
@@ -113,7 +125,6 @@ Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
 
 void ExperimentEndpoints::check_repeated_save(const CallPointer& call,
                                               const pb::Experiment& requested, const Task& on_new) {
-  const int64_t unix_s = environment_.get_wall_time().time_since_epoch().count();
   requester_.send_request(
       get_partition_id(call->arena_id), make_list_request(call->arena_id),
       [=](const Result<pb::ArenaResponse>& response) {
@@ -122,17 +133,7 @@ void ExperimentEndpoints::check_repeated_save(const CallPointer& call,
           return;
         }
         for (const pb::Experiment& saved : response->experiment_list().experiments()) {
-          // The clock that dated `saved` may have been ahead.
-          const bool is_recent =
-              std::abs(saved.created_at_unix_s() - unix_s) <= kSaveRetryWindow.count() &&
-              call->arena.verified_tick() <= saved.last_tick() + kSaveRetryTickCountMax &&
-              std::ranges::count(response->experiment_list().retry_expired_ids(),
-                                 saved.experiment_id()) == 0;
-          const bool has_same_end = requested.last_tick() == kOpenEnd
-                                        ? !saved.has_explicit_end() && is_recent
-                                        : saved.last_tick() == requested.last_tick();
-          if (saved.name() == requested.name() && saved.first_tick() == requested.first_tick() &&
-              has_same_end) {
+          if (is_repeated_save(requested, saved, response->experiment_list())) {
             call->respond(api::make_experiment_response(201, call->arena, saved));
             return;
           }

@@ -158,7 +158,6 @@ void ImportJob::create_arena(PartitionId partition_id, uint32_t partition_count)
   properties.set_owner(request_.owner);
   properties.set_created_at_unix_s(unix_s);
   record.mutable_experiments(0)->set_created_at_unix_s(unix_s);
-  record.set_used_at_unix_s(unix_s);
   pb::ArenaRequest request;
   request.set_partition_count(partition_count);
   request.mutable_restore()->set_record(record.SerializeAsString());

@@ -154,7 +154,7 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
   moving_arena_ids_.insert(arena_id);
   pb::ArenaArchival& archival = *context_.add_record(arena_id).mutable_archival();
   archival.set_revision(get_revision(arena));
-  archival.set_unix_s(std::max(get_local_unix_s(), majority_unix_s_max_));
+  archival.set_unix_s(get_unix_s_max());
   archival.set_is_expired(is_expired(arena));
   archival.set_retains_blob_digests(archival.is_expired());
 }
@@ -207,7 +207,15 @@ bool ArenaArchiver::is_expired(const pb::ArenaRecord& arena) const {
 }
 
 bool ArenaArchiver::has_outlived(int64_t used_at_unix_s, std::chrono::seconds period) const {
-  return std::min(get_local_unix_s(), majority_unix_s_) - period.count() > used_at_unix_s;
+  return get_unix_s_min() - period.count() > used_at_unix_s;
+}
+
+int64_t ArenaArchiver::get_unix_s_min() const {
+  return std::min(get_local_unix_s(), majority_unix_s_);
+}
+
+int64_t ArenaArchiver::get_unix_s_max() const {
+  return std::max(get_local_unix_s(), majority_unix_s_max_);
 }
 
 int64_t ArenaArchiver::get_local_unix_s() const {

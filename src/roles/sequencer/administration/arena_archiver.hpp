@@ -28,6 +28,10 @@ class ArenaArchiver {
   /// Does a bounded part of the periodic work.
   void sweep_arenas();
 
+  /// These bound the Unix time, whatever a minority of the members' clocks shows.
+  [[nodiscard]] int64_t get_unix_s_min() const;
+  [[nodiscard]] int64_t get_unix_s_max() const;
+
  private:
   /// Returns true if the arena is archived and its record is not lost.
   [[nodiscard]] bool can_load(ArenaId arena_id) const;

@@ -200,8 +200,8 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
 }
 
 ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas,
-                           ArenaArchiver& archiver)
-    : context_(context), live_arenas_(live_arenas), archiver_(archiver) {}
+                           ArenaArchiver& archiver, const SaveAgeTracker& save_ages)
+    : context_(context), live_arenas_(live_arenas), archiver_(archiver), save_ages_(save_ages) {}
 
 void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
   if (request.has_quota_reservation()) {
@@ -314,6 +314,8 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   context_.set_entry_header(entry);
   TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
   TICKARENA_RETURN_IF_ERROR(check_import_quota(context_.state, entry.records(0).restored_record()));
+  set_record_times(*entry.mutable_records(0));
+  entry.set_deadline_ns(to_nanoseconds(context_.node.environment.get_time()));
   const size_t size_bytes = entry.ByteSizeLong();
   if (!proposals_.empty() && proposed_bytes_ + size_bytes > kProposedBytesMax) {
     return make_error(ErrorCode::kOverloaded,
@@ -336,6 +338,14 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   return {};
 }
 
+void ArenaService::set_record_times(pb::ControlRecord& record) const {
+  if (record.access_change().has_created_link()) {
+    record.mutable_access_change()->set_eviction_unix_s(archiver_.get_unix_s_min());
+  } else if (record.has_restored_record()) {
+    record.mutable_restored_record()->set_used_at_unix_s(archiver_.get_unix_s_max());
+  }
+}
+
 void ArenaService::finish_creation(const Result<pb::ArenaDescription>& arena) {
   finish_proposal(arena.map([&](const pb::ArenaDescription& created) {
     pb::ArenaResponse response;
@@ -351,10 +361,7 @@ void ArenaService::finish_deletion(ArenaId arena_id, bool has_existed) {
 }
 
 void ArenaService::finish_experiment_change(const Result<pb::Experiment>& experiment) {
-  TICKARENA_ASSERT(!proposals_.empty());
-  finish_proposal(experiment.map([this](const pb::Experiment& changed) {
-    recent_saves_.add_save(proposals_.front().arena_id, changed.experiment_id(),
-                           context_.node.environment.get_time());
+  finish_proposal(experiment.map([](const pb::Experiment& changed) {
     pb::ArenaResponse response;
     *response.mutable_experiment() = changed;
     return response;
@@ -425,14 +432,15 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
   } else if (request.has_links_arena_id()) {
     pb::ArenaResponse response;
     *response.mutable_link_list()->mutable_links() = arena->access().links();
+    response.mutable_link_list()->set_leader_unix_s(
+        context_.node.environment.get_wall_time().time_since_epoch().count());
     responder.send(std::move(response));
   } else if (request.has_list_experiments()) {
     pb::ArenaResponse response;
     *response.mutable_experiment_list()->mutable_experiments() = arena->experiments();
-    const Instant now = context_.node.environment.get_time();
     for (const pb::Experiment& experiment : arena->experiments()) {
-      if (recent_saves_.is_retry_expired(arena_id, experiment.experiment_id(), now)) {
-        response.mutable_experiment_list()->add_retry_expired_ids(experiment.experiment_id());
+      if (save_ages_.is_recent(arena_id, experiment.experiment_id())) {
+        response.mutable_experiment_list()->add_recent_ids(experiment.experiment_id());
       }
     }
     responder.send(std::move(response));

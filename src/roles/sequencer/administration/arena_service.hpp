@@ -6,8 +6,8 @@
 #include "proto/arena.pb.h"
 #include "roles/sequencer/administration/arena_archiver.hpp"
 #include "roles/sequencer/administration/quota_reservations.hpp"
-#include "roles/sequencer/administration/recent_saves.hpp"
 #include "roles/sequencer/administration/roster_service.hpp"
+#include "roles/sequencer/administration/save_age_tracker.hpp"
 #include "roles/sequencer/leadership/leader_context.hpp"
 #include "roles/sequencer/leadership/live_arena.hpp"
 
@@ -17,7 +17,8 @@ namespace tickarena {
 /// for exporting history. Reads are linearizable.
 class ArenaService {
  public:
-  ArenaService(LeaderContext& context, const LiveArenas& live_arenas, ArenaArchiver& archiver);
+  ArenaService(LeaderContext& context, const LiveArenas& live_arenas, ArenaArchiver& archiver,
+               const SaveAgeTracker& save_ages);
 
   /// Takes large fields out of `request`.
   void handle_request(pb::ArenaRequest& request, const ArenaResponder& responder);
@@ -50,6 +51,8 @@ class ArenaService {
   /// recovery can lose partitions.
   void confirm_partition_count();
   Result<void> propose_change(pb::ArenaRequest& request, const ArenaResponder& responder);
+  /// Sets the times on which the removal of data depends, which no single clock may decide.
+  void set_record_times(pb::ControlRecord& record) const;
   void finish_proposal(Result<pb::ArenaResponse> response);
   void serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder);
   [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request,
@@ -66,9 +69,9 @@ class ArenaService {
   LeaderContext& context_;
   const LiveArenas& live_arenas_;
   ArenaArchiver& archiver_;
+  const SaveAgeTracker& save_ages_;
   RosterService roster_service_{context_, live_arenas_};
   QuotaReservations quota_reservations_;
-  RecentSaves recent_saves_{context_.node.environment.get_time()};
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
   /// The greatest partition_count of a search. It stands in for a map that this node may lack.

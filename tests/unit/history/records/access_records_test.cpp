@@ -1,6 +1,5 @@
 #include "history/records/access_records.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "history/records/history_chunk.hpp"
@@ -128,16 +127,20 @@ TEST_F(AccessRecords, GatewayClockThatIsAheadErasesNoLink) {
   EXPECT_TRUE(is_link_accepted(1));
 }
 
-using AccessRecordsKnownError = AccessRecords;
-
-TEST_F(AccessRecordsKnownError, GatewayClockThatIsAheadErasesAValidLinkOfAFullList) {
+TEST_F(AccessRecords, GatewayClockThatIsAheadErasesNoLinkOfAFullList) {
   for (int index = 0; index < kLinkCountMax; ++index) {
     ASSERT_TRUE(create_link(100, 200 + index));
   }
   ASSERT_FALSE(create_link(100, 9'100));
   ASSERT_TRUE(is_link_accepted(1));
-  std::ignore = create_link(9'000, 9'100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_link_accepted(1)), "is_link_accepted");
+  pb::AccessChange change = begin_change();
+  change.mutable_created_link()->set_created_at_unix_s(9'000);
+  change.set_eviction_unix_s(100);
+  EXPECT_EQ(apply_change(change).error().code, ErrorCode::kLimitExceeded);
+  EXPECT_TRUE(is_link_accepted(1));
+  change.set_eviction_unix_s(201);
+  EXPECT_TRUE(apply_change(change));
+  EXPECT_FALSE(is_link_accepted(1));
   EXPECT_TRUE(is_link_accepted(2));
 }
 

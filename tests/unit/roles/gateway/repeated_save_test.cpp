@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <sstream>
 
 #include "gateway_fixture.hpp"
@@ -10,7 +8,7 @@ namespace {
 
 using RepeatedSave = GatewayFixture;
 
-TEST_F(RepeatedSave, DoesNotMatchASaveFromAClockThatWasAhead) {
+TEST_F(RepeatedSave, WithoutAKeyMatchesOnlyASaveThatTheLeaderKnowsToBeRecent) {
   pb::Experiment saved;
   saved.set_name("Trial");
   saved.set_first_tick(1);
@@ -20,14 +18,14 @@ TEST_F(RepeatedSave, DoesNotMatchASaveFromAClockThatWasAhead) {
   description.set_committed_tick(300);
   description.set_verified_tick(300);
   bool has_further_request = false;
-  bool is_retry_expired = false;
+  bool is_recent = false;
   sequencer.answer_request = [&](const pb::ArenaRequest& request) {
     pb::ArenaResponse response;
     response.set_request_id(request.request_id());
     if (request.has_list_experiments()) {
       *response.mutable_experiment_list()->add_experiments() = saved;
-      if (is_retry_expired) {
-        response.mutable_experiment_list()->add_retry_expired_ids(saved.experiment_id());
+      if (is_recent) {
+        response.mutable_experiment_list()->add_recent_ids(saved.experiment_id());
       }
     } else {
       *response.mutable_arena() = description;
@@ -43,28 +41,12 @@ TEST_F(RepeatedSave, DoesNotMatchASaveFromAClockThatWasAhead) {
         call_api(token, "POST", "/v1/arenas/10001/experiments", R"({"name": "Trial"})");
     return !std::exchange(has_further_request, false) && response.status == 201;
   };
-  EXPECT_TRUE(counts_as_retry(-60s));
-  EXPECT_TRUE(counts_as_retry(60s));
-  EXPECT_FALSE(counts_as_retry(1h));
-
-  const auto set_tick = [&](uint64_t tick) {
-    description.set_committed_tick(tick);
-    description.set_verified_tick(tick);
-  };
-  set_tick(saved.last_tick() + 120s / kTickPeriod);
-  EXPECT_TRUE(counts_as_retry(-110s));
-  // The corrected clock passes the stored time an hour after the save.
-  set_tick(saved.last_tick() + 1h / kTickPeriod);
-  EXPECT_FALSE(counts_as_retry(0s));
-  // The arena has hibernated for that hour.
-  set_tick(300);
-  description.set_state(pb::ARENA_STATE_HIBERNATED);
-  is_retry_expired = true;
-  EXPECT_FALSE(counts_as_retry(0s));
-  // A known issue: a new leader does not know the age of the save either.
-  is_retry_expired = false;
-  const bool is_retry = counts_as_retry(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_retry), "is_retry");
+  for (const std::chrono::seconds clock_offset : {-3600s, -60s, 0s, 60s, 3600s}) {
+    is_recent = true;
+    EXPECT_TRUE(counts_as_retry(clock_offset));
+    is_recent = false;
+    EXPECT_FALSE(counts_as_retry(clock_offset));
+  }
 }
 
 TEST_F(RepeatedSave, ReturnsASaveThatOvertookItUnlessThatHasAnExplicitEnd) {
@@ -83,6 +65,7 @@ TEST_F(RepeatedSave, ReturnsASaveThatOvertookItUnlessThatHasAnExplicitEnd) {
     } else if (request.has_save_experiment()) {
       pb::Experiment& saved = *list.add_experiments() = request.save_experiment().experiment();
       saved.set_last_tick(290);
+      list.add_recent_ids(saved.experiment_id());
       saved.set_has_explicit_end(has_explicit_end);
       response.set_error_code(static_cast<uint32_t>(ErrorCode::kConflict));
     } else {

@@ -32,9 +32,26 @@ TEST_F(Experiments, RetryExpiresByTheMonotonicClockButNotByAChangeOfLeader) {
   ASSERT_TRUE(save_experiment("b", 1, 5).has_experiment());
   simulation.run_for(70s);
   ASSERT_FALSE(save_experiment("a", 1, 6).has_experiment());
-  EXPECT_THAT(list_experiments().retry_expired_ids(), testing::ElementsAre(1));
+  EXPECT_THAT(list_experiments().recent_ids(), testing::ElementsAre(2));
   get_machine(wait_for_leader()).kill_process();
-  EXPECT_THAT(list_experiments().retry_expired_ids(), testing::Not(testing::Contains(2)));
+  EXPECT_THAT(list_experiments().recent_ids(), testing::ElementsAre(2));
+}
+
+TEST_F(Experiments, SaveThatARestartReplaysIsNotRecent) {
+  log_options.snapshot_interval_bytes = 1 << 30;
+  start_cluster();
+  run_lesson();
+  ASSERT_TRUE(save_experiment("a", 1, 5).has_experiment());
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).kill_process();
+  }
+  simulation.run_for(150s);
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).set_wall_clock_offset(-150s);
+    start_node(node_id);
+  }
+  ASSERT_TRUE(save_experiment("b", 1, 5).has_experiment());
+  EXPECT_THAT(list_experiments().recent_ids(), testing::ElementsAre(2));
 }
 
 TEST_F(Experiments, CountIsLimitedAndIdsAreNotReused) {
@@ -71,7 +88,12 @@ TEST_F(Experiments, SurviveEachMemberBeingWipedInTurn) {
   for (char letter = 'a'; letter <= 'z'; ++letter) {
     ASSERT_TRUE(save_experiment(std::string(200, letter), 2, verified_tick).has_experiment());
   }
-  const std::string expected_list = list_experiments().SerializeAsString();
+  const auto serialize_experiments = [&] {
+    pb::ExperimentList list = list_experiments();
+    list.clear_recent_ids();
+    return list.SerializeAsString();
+  };
+  const std::string expected_list = serialize_experiments();
   for (const NodeId node_id : kSequencerIds) {
     get_machine(node_id).kill_process();
     get_machine(node_id).get_disk().restore_image({});
@@ -79,7 +101,7 @@ TEST_F(Experiments, SurviveEachMemberBeingWipedInTurn) {
     simulation.run_for(10s);
   }
   EXPECT_THAT(list_experiments().experiments(), SizeIs(26));
-  EXPECT_EQ(list_experiments().SerializeAsString(), expected_list);
+  EXPECT_EQ(serialize_experiments(), expected_list);
   EXPECT_EQ(export_commands(), commands);
 }
 

@@ -190,8 +190,13 @@ TEST_F(UnfinishedRestore, DigestsOutlastEachDeletion) {
 TEST_F(UnfinishedRestore, DigestsOutlastItsExpiry) {
   options.archival_delay = 5s;
   start_cluster();
-  // The record's used_at_unix_s is 0, so it expires after archival_delay.
   ASSERT_EQ(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
+  // The record's used_at_unix_s is 0, as from a gateway whose clock is behind.
+  simulation.run_for(15s);
+  ASSERT_FALSE(branches.contains("sequencer.arena_expired"));
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).set_wall_clock_offset(25h);
+  }
   wait_until([&] { return branches.contains("sequencer.arena_expired"); }, 30s);
   ASSERT_NE(upload_copy(make_record({1}, 50), "second"), kBackupArenaId);
   EXPECT_EQ(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
