@@ -79,8 +79,8 @@ void Student::on_epoch_opened(const protocol::EpochOpened& /*opened*/) {
   }
 }
 
-void Student::on_command_sent(client::CommandId id, uint64_t sequence) {
-  get_command_record(id).add_sequences(sequence);
+void Student::on_command_sent(client::CommandId id, const protocol::SubmitCommand& message) {
+  get_command_record(id).add_sequences(message.sequence);
 }
 
 void Student::on_command_acknowledged(client::CommandId id,

@@ -27,7 +27,7 @@ class Student final : public Viewer {
   void handle_displaced(Duration now) override;
   void on_view_update(const client::ViewUpdate& update) override;
   void on_epoch_opened(const protocol::EpochOpened& opened) override;
-  void on_command_sent(client::CommandId id, uint64_t sequence) override;
+  void on_command_sent(client::CommandId id, const protocol::SubmitCommand& message) override;
   void on_command_acknowledged(client::CommandId id,
                                const protocol::Acknowledgement& acknowledgement) override;
   void on_command_refused(client::CommandId id, const Error& error) override;

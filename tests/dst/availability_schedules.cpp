@@ -189,4 +189,15 @@ void crash_simulators_until_suspension(Harness& harness) {
   harness.wait_for_clients("after simulators crashed repeatedly");
 }
 
+void isolate_clients_beyond_expiry(Harness& harness) {
+  const auto set_isolated = [&](bool is_isolated) {
+    for (Participant& participant : harness.participants) {
+      harness.set_isolated(participant.get_machine(), is_isolated);
+    }
+  };
+  set_isolated(true);
+  harness.run_for(harness.simulation.get_random().draw_duration(2s, 8s));
+  set_isolated(false);
+}
+
 }  // namespace tickarena::dst

@@ -22,4 +22,8 @@ void declare_minority_lost(Harness& harness);
 /// arena must then become live again.
 void crash_simulators_until_suspension(Harness& harness);
 
+/// Cuts every client off for about its send timeout or longer. The commands of its closed sockets
+/// then arrive before its next epoch opens.
+void isolate_clients_beyond_expiry(Harness& harness);
+
 }  // namespace tickarena::dst

@@ -82,6 +82,14 @@ PLANTED_BUGS = [
         "[&](CommandId id) { observer_.on_command_refused(id, {}); }(",
     ),
     PlantedBug(
+        "ignore_expiry_tick",
+        ("expiry",),
+        "src/cluster/relay/command_relay.cpp",
+        "forwarded.set_expiry_tick(command.expiry_tick.value);",
+        "",
+        schedule="client_outage",
+    ),
+    PlantedBug(
         "report_stale_late",
         ("stale",),
         "src/client/core/view_session.cpp",

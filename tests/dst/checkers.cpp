@@ -5,6 +5,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "client/core/command_session.hpp"
 #include "simulation/replay/replayer.hpp"
 
 namespace tickarena::dst {
@@ -320,6 +321,29 @@ std::optional<Violation> check_outcomes(const ArenaRecord& record, const History
   return std::nullopt;
 }
 
+std::optional<Violation> check_expiry(const ArenaRecord& record, const History& history) {
+  const LogIndexByCommand log = index_log(history);
+  for (const CommandRecord& command : record.commands) {
+    for (const SentCopy& copy : command.copies) {
+      if (const auto logged = log.find({command.session_id, copy.sequence});
+          logged != log.end() && copy.expiry_tick != Tick{} &&
+          logged->second.tick > copy.expiry_tick) {
+        return make_violation("expiry", record, "{} has expiry_tick={} but is logged at tick {}",
+                              describe_command(command), copy.expiry_tick, logged->second.tick);
+      }
+    }
+    if (command.target_tick == Tick{} &&
+        std::ranges::count(command.refusals, ErrorCode::kTickClosed) > 0 &&
+        command.outcome_time <
+            command.submission_time + client::CommandSessionOptions{}.send_timeout) {
+      return make_violation("expiry", record, "{} expired {:.0f} ms after its submission",
+                            describe_command(command),
+                            to_milliseconds(command.outcome_time - command.submission_time));
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Violation> check_staleness(const ArenaRecord& record) {
   const CommitTimes old_times = propagate_commit_times(record.commit_times);
   const CommitTimes new_times = propagate_commit_times(find_new_generation_commit_times(record));
@@ -342,7 +366,8 @@ std::vector<Violation> check_promises(const ArenaRecord& record, const History& 
   std::vector<Violation> violations;
   for (const std::optional<Violation>& violation :
        {check_saved_commands(record, history), check_identical_state(record, history),
-        check_tick_order(record), check_outcomes(record, history), check_staleness(record)}) {
+        check_tick_order(record), check_outcomes(record, history), check_expiry(record, history),
+        check_staleness(record)}) {
     if (violation) {
       violations.push_back(*violation);
     }

@@ -28,6 +28,9 @@ std::optional<Violation> check_tick_order(const ArenaRecord& record);
 /// within the rate limit is not refused for its rate.
 std::optional<Violation> check_outcomes(const ArenaRecord& record, const History& history);
 
+/// "expiry": no command is logged after its expiry tick, and none expires within its send timeout.
+std::optional<Violation> check_expiry(const ArenaRecord& record, const History& history);
+
 /// "stale": the tick of a view that is reported as live was committed at most 250 ms ago. So the
 /// view is within 250 ms of the newest tick, and a paused arena is never shown as live.
 std::optional<Violation> check_staleness(const ArenaRecord& record);

@@ -47,6 +47,10 @@ class GatewayClient final : private client::Socket,
   [[nodiscard]] const std::string& get_identity_token() const override {
     return get_options().token;
   }
+  [[nodiscard]] std::optional<client::TickBound> find_tick_bound(
+      LogGeneration /*generation*/) const override {
+    return std::nullopt;
+  }
 
   void on_websocket_opened(StreamId stream_id) override;
   void on_websocket_message(StreamId stream_id, ByteView message) override;

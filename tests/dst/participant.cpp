@@ -131,7 +131,8 @@ void Participant::send_command() {
   record_.commands.push_back({.session_id = get_command_session()->get_session_id(),
                               .payload = draw_payload(),
                               .target_tick = target_tick,
-                              .is_within_rate_limit = options_.is_within_rate_limit});
+                              .is_within_rate_limit = options_.is_within_rate_limit,
+                              .submission_time = simulation_.get_time()});
   const Bytes& payload = record_.commands.back().payload;
   const auto id = options_.uses_gateways ? gateway_client_->submit_command(payload, target_tick)
                                          : client_->submit_command(payload, target_tick);
@@ -197,8 +198,9 @@ CommandRecord& Participant::get_command_record(client::CommandId id) {
       .commands[command_indexes_.try_emplace(key, record_.commands.size() - 1).first->second];
 }
 
-void Participant::on_command_sent(client::CommandId id, uint64_t sequence) {
-  get_command_record(id).copies.push_back({sequence, simulation_.get_time()});
+void Participant::on_command_sent(client::CommandId id, const protocol::SubmitCommand& message) {
+  get_command_record(id).copies.push_back(
+      {message.sequence, simulation_.get_time(), message.expiry_tick});
   has_sent_command_ = true;
 }
 

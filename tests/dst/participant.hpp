@@ -47,7 +47,7 @@ class Participant final : private client::ArenaObserver {
   [[nodiscard]] bool uses_gateways() const { return options_.uses_gateways; }
 
  private:
-  void on_command_sent(client::CommandId id, uint64_t sequence) override;
+  void on_command_sent(client::CommandId id, const protocol::SubmitCommand& message) override;
   void on_command_acknowledged(client::CommandId id,
                                const protocol::Acknowledgement& acknowledgement) override;
   void on_command_refused(client::CommandId id, const Error& error) override;

@@ -21,6 +21,7 @@ using History = std::vector<pb::HistoryPage>;
 struct SentCopy {
   uint64_t sequence = 0;
   Instant time;
+  Tick expiry_tick;
 };
 
 /// What one client saw of one command.
@@ -34,6 +35,7 @@ struct CommandRecord {
   std::vector<protocol::SavedCommand> acknowledgements;
   std::vector<ErrorCode> refusals;
   Instant outcome_time = kNever;
+  Instant submission_time;
 };
 
 /// A frame or snapshot as a viewer received it. Times are true simulation times.

@@ -46,6 +46,7 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"former_members", erase_former_members, ScheduleKind::kAvailability, 1},
     {"failed_addition", add_failing_sequencer, ScheduleKind::kAvailability, 2},
     {"stale_map", serve_with_stale_maps, ScheduleKind::kAvailability, 3},
+    {"client_outage", isolate_clients_beyond_expiry, ScheduleKind::kAvailability, 2},
 });
 
 /// Returns null for a run with only random faults.

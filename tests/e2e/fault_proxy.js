@@ -1,17 +1,33 @@
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { connect } from "node:net";
-import { pipeline } from "node:stream";
+import { finished } from "node:stream/promises";
 
 /**
  * Returns a proxy for the joins and WebSockets of `clusterLink`, whose `link` leads through it.
  * Set `handleRequest` or `handleUpgrade` to answer those, or `isRefusing` to refuse WebSockets.
+ * `holdConnections()` delays what clients send on their open WebSockets, as TCP does in an outage, and
+ * returns a function that delivers it, even if the client has closed its socket since.
  */
 export async function startFaultProxy(t, clusterLink) {
   const link = new URL(clusterLink);
   const gatewayUrl = link.origin;
   const sockets = new Set();
   const proxy = { resetConnections: () => sockets.forEach((socket) => socket.destroy()) };
+  const routersByClient = new Map();
+  proxy.holdConnections = () => {
+    const deliveries = [...routersByClient].map(([client, router]) => {
+      const chunks = [];
+      routersByClient.delete(client);
+      client
+        .unpipe()
+        .on("data", (chunk) => chunks.push(chunk))
+        .resume();
+      router.unpipe().resume();
+      return () => finished(router.end(Buffer.concat(chunks))).catch(() => undefined);
+    });
+    return () => Promise.all(deliveries.map((deliver) => deliver()));
+  };
   const server = createServer(async (request, response) => {
     if (proxy.handleRequest) {
       return proxy.handleRequest(response);
@@ -37,7 +53,11 @@ export async function startFaultProxy(t, clusterLink) {
     const router = connect(request.url.slice(1), "127.0.0.1");
     const headers = Object.entries(request.headers).map(([name, value]) => `${name}: ${value}\r\n`);
     router.write(`GET /v1/view HTTP/1.1\r\n${headers.join("")}\r\n`);
-    pipeline(client, router, client, () => undefined);
+    routersByClient.set(client, router);
+    client.pipe(router).pipe(client);
+    const closeBoth = () =>
+      routersByClient.delete(client) && [client, router].forEach((socket) => socket.destroySoon());
+    [client, router].forEach((socket) => socket.on("error", closeBoth).on("close", closeBoth));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close() && proxy.resetConnections());

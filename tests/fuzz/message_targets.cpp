@@ -32,8 +32,11 @@ constexpr auto kEncodeVariant = [](const auto& variant) {
 };
 
 std::vector<Bytes> make_client_message_seeds() {
-  return {encode(Probe{7}), encode(OpenEpoch{{9}, 2, 300, {40}, "token"}),
-          encode(SubmitCommand{5, {1000}, "\x01"}), encode(Subscribe{Tick{70}, 1, "token"}),
+  return {encode(Probe{7}),
+          encode(OpenEpoch{{9}, 2, 300, {40}, "token"}),
+          encode(SubmitCommand{5, {1000}, "\x01"}),
+          encode(SubmitCommand{6, {}, "\x01", {1000}}),
+          encode(Subscribe{Tick{70}, 1, "token"}),
           encode(SetSensor{1, {kSensorUnitsPerMeter, {0, 1 << 30}}})};
 }
 

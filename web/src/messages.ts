@@ -9,7 +9,7 @@ const ERROR_TEXTS: Partial<Record<ErrorCode, string>> = {
   permission_denied: "Your link does not allow that.",
   not_found: "This arena or experiment no longer exists.",
   rate_limited: "Too many actions at once. Slow down a little.",
-  tick_closed: "That was too late: its tick had already passed.",
+  tick_closed: "That reached the servers too late, so it did not happen.",
   no_quorum: "The arena is waiting for its servers, so that did not happen.",
   overloaded: "The servers are too busy. Try again in a moment.",
   unavailable: "The servers cannot be reached. Try again in a moment.",

@@ -64,8 +64,8 @@ void ArenaClient::on_epoch_opened(const protocol::EpochOpened& opened) {
   observer_.on_epoch_opened(opened);
 }
 
-void ArenaClient::on_command_sent(CommandId id, uint64_t sequence) {
-  observer_.on_command_sent(id, sequence);
+void ArenaClient::on_command_sent(CommandId id, const protocol::SubmitCommand& message) {
+  observer_.on_command_sent(id, message);
 }
 
 void ArenaClient::on_command_pending(CommandId id) {

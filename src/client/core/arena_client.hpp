@@ -53,7 +53,7 @@ class ArenaClient final : private CommandObserver, private ViewObserver {
 
  private:
   void on_epoch_opened(const protocol::EpochOpened& opened) override;
-  void on_command_sent(CommandId id, uint64_t sequence) override;
+  void on_command_sent(CommandId id, const protocol::SubmitCommand& message) override;
   void on_command_pending(CommandId id) override;
   void on_command_acknowledged(CommandId id,
                                const protocol::Acknowledgement& acknowledgement) override;

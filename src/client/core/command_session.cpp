@@ -21,6 +21,9 @@ constexpr Duration kOutcomeDelayMax = 4 * kTickPeriod;
 /// limits::kCommandBurstMax if they arrive together. Late outcomes alone do not end it: on a slow
 /// downlink its commands are being saved, whereas those that wait for the next epoch expire.
 constexpr size_t kStalledCommandCountMax = size_t{2} * limits::kCommandsPerSecondMax;
+/// Exceeds the ticks by which a leader can be ahead of a TickBound: eight uncommitted ones, and two
+/// that it closes early after a delay.
+constexpr uint64_t kExpiryMarginTicks = 15;
 
 }  // namespace
 
@@ -73,10 +76,12 @@ Result<CommandId> CommandSession::submit_command(Instant now, ByteView payload, 
                   .payload = Bytes(payload),
                   .target_tick = target_tick,
                   .send_deadline = now + send_timeout_};
-  if (is_open() && !sent_.empty() &&
-      last_sequence_ - sequence_at_outcome_ >= kStalledCommandCountMax &&
-      now >= sent_.begin()->second.sent_at + progress_timeout_) {
-    open_epoch();
+  record_tick_bound(transport_.find_tick_bound(generation_));
+  const bool is_stalled = !sent_.empty() &&
+                          last_sequence_ - sequence_at_outcome_ >= kStalledCommandCountMax &&
+                          now >= sent_.begin()->second.sent_at + progress_timeout_;
+  if (is_open() && (is_stalled || tick_bound_.time < clock_valid_since_)) {
+    open_epoch(now);
     report_pending_commands();
   }
   if (is_open() && unsent_.empty()) {
@@ -127,6 +132,10 @@ Result<void> CommandSession::on_session_message(Instant now, PathIndex path, Byt
   return {};
 }
 
+void CommandSession::on_clock_suspended(Instant now) {
+  clock_valid_since_ = now;
+}
+
 void CommandSession::on_paths_failed(Instant now, const Error& error) {
   if (failure_) {
     return;
@@ -150,7 +159,7 @@ Instant CommandSession::poll(Instant now) {
   if (phase_ == Phase::kDisconnected) {
     select_path(now);
   } else if (phase_ == Phase::kWaitingToOpen && now >= open_at_) {
-    open_epoch();
+    open_epoch(now);
   }
   refuse_expired_commands(now);
   return std::min({poll_join(now), get_outcome_deadline(), get_progress_deadline(),
@@ -169,6 +178,12 @@ void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochOp
   if (phase_ != Phase::kOpening || opened.epoch != epoch_) {
     return;
   }
+  if (open_sent_at_ < clock_valid_since_) {
+    // The age of `opened.tick` is unknown, so it yields no expiry tick.
+    open_epoch(now);
+    return;
+  }
+  tick_bound_ = {opened.tick, open_sent_at_};
   const bool is_new_generation =
       std::exchange(generation_, announced_generation_) != announced_generation_;
   participant_id_ = opened.participant_id;
@@ -210,6 +225,9 @@ void CommandSession::handle(Instant /*now*/, PathIndex /*path*/,
                             const protocol::Acknowledgement& acknowledgement) {
   if (const auto node = sent_.extract(acknowledgement.command.sequence)) {
     sequence_at_outcome_ = last_sequence_;
+    if (node.mapped().target_tick == Tick{} && is_open()) {
+      record_tick_bound(TickBound{acknowledgement.command.tick, node.mapped().sent_at});
+    }
     observer_.on_command_acknowledged(node.mapped().id, acknowledgement);
   } else {
     observer_.on_outcome_repeated(acknowledgement.command.sequence, acknowledgement.command.tick);
@@ -268,13 +286,14 @@ void CommandSession::select_path(Instant now) {
     if (paths_.at(path).is_active) {
       path_ = path;
       waiting_since_ = now;
-      open_epoch();
+      open_epoch(now);
       return;
     }
   }
 }
 
-void CommandSession::open_epoch() {
+void CommandSession::open_epoch(Instant now) {
+  open_sent_at_ = now;
   phase_ = Phase::kOpening;
   announced_generation_ = {};
   ++epoch_;
@@ -305,7 +324,7 @@ Instant CommandSession::poll_join(Instant now) {
   path.next_join_at = now + kJoinInterval;
   send_open_request(index, /*is_join=*/true);
   for (const auto& [sequence, command] : sent_) {
-    send_message(index, protocol::SubmitCommand{sequence, command.target_tick, command.payload});
+    send_message(index, command.make_message(sequence));
   }
   return kNever;
 }
@@ -328,16 +347,30 @@ Instant CommandSession::get_outcome_deadline() const {
   return sent_.begin()->second.sent_at + transport_.get_round_trip_time() + kOutcomeDelayMax;
 }
 
+void CommandSession::record_tick_bound(std::optional<TickBound> bound) {
+  if (bound && bound->time > tick_bound_.time) {
+    tick_bound_ = *bound;
+  }
+}
+
+Tick CommandSession::compute_expiry_tick(const Command& command) const {
+  const Duration duration = std::max(Duration{}, command.send_deadline - tick_bound_.time);
+  return {tick_bound_.tick.value + duration / kTickPeriod + kExpiryMarginTicks};
+}
+
 void CommandSession::send_command(Instant now, Command command) {
   const uint64_t sequence = ++last_sequence_;
   command.sent_at = now;
+  // A scheduled command is applied at its target tick or not at all.
+  command.expiry_tick = command.target_tick == Tick{} ? compute_expiry_tick(command) : Tick{};
   const Command& sent = sent_.emplace_hint(sent_.end(), sequence, std::move(command))->second;
+  const protocol::SubmitCommand message = sent.make_message(sequence);
   for (PathIndex path = 0; path < kPathCount; ++path) {
     if (paths_.at(path).is_in_epoch) {
-      send_message(path, protocol::SubmitCommand{sequence, sent.target_tick, sent.payload});
+      send_message(path, message);
     }
   }
-  observer_.on_command_sent(sent.id, sequence);
+  observer_.on_command_sent(sent.id, message);
 }
 
 void CommandSession::report_pending_commands() {

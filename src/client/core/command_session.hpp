@@ -24,9 +24,9 @@ class CommandObserver {
   virtual ~CommandObserver() = default;
 
   virtual void on_epoch_opened(const protocol::EpochOpened& /*opened*/) {}
-  /// A copy of the command left under `sequence`. Another follows only if this one was not saved.
+  /// A copy of the command left as `message`. Another follows only if this one was not saved.
   /// May be called during submit_command().
-  virtual void on_command_sent(CommandId /*id*/, uint64_t /*sequence*/) {}
+  virtual void on_command_sent(CommandId /*id*/, const protocol::SubmitCommand& /*message*/) {}
   /// The command may or may not have been saved; the session will find out. Called at most once.
   virtual void on_command_pending(CommandId /*id*/) {}
   virtual void on_command_acknowledged(CommandId /*id*/,
@@ -60,7 +60,8 @@ struct CommandSessionOptions {
   /// reported as stalled.
   Duration progress_timeout = 2s;
   /// A command that is known not to be saved this long after its submission is refused instead of
-  /// sent. At the rate limit, the commands of this period fit into limits::kCommandBurstMax.
+  /// sent, and a copy in transit expires at about that time. At the rate limit, the commands of
+  /// this period fit into limits::kCommandBurstMax.
   Duration send_timeout = 2500ms;
   /// Continues the session of a client that ended. Its unsaved commands are refused.
   std::optional<SessionCheckpoint> checkpoint;
@@ -75,6 +76,7 @@ class CommandSession final : public PathObserver {
   void on_path_activated(Instant now, PathIndex path) override;
   void on_path_deactivated(Instant now, PathIndex path) override;
   Result<void> on_session_message(Instant now, PathIndex path, ByteView message) override;
+  void on_clock_suspended(Instant now) override;
   void on_paths_failed(Instant now, const Error& error) override;
   /// Runs due timers and returns the next deadline, or kNever.
   Instant poll(Instant now);
@@ -126,7 +128,13 @@ class CommandSession final : public PathObserver {
     /// Instant::min() for a command from a checkpoint, which has no payload.
     Instant send_deadline;
     Instant sent_at;
+    /// Of the newest copy.
+    Tick expiry_tick;
     bool is_pending = false;
+
+    [[nodiscard]] protocol::SubmitCommand make_message(uint64_t sequence) const {
+      return {sequence, target_tick, payload, expiry_tick};
+    }
   };
 
   void handle(Instant now, PathIndex path, const protocol::EpochOpened& opened);
@@ -140,7 +148,7 @@ class CommandSession final : public PathObserver {
   void send_message(PathIndex path, const Message& message);
   /// Opens an epoch on an active path, if there is one and the session has not failed.
   void select_path(Instant now);
-  void open_epoch();
+  void open_epoch(Instant now);
   void send_open_request(PathIndex path, bool is_join);
   /// Adds the other active path to the open epoch. Returns the time of the next attempt, or kNever.
   Instant poll_join(Instant now);
@@ -148,6 +156,10 @@ class CommandSession final : public PathObserver {
   bool leave_epoch(PathIndex path);
   /// Returns the time at which the oldest command's outcome is late, or kNever.
   [[nodiscard]] Instant get_outcome_deadline() const;
+  /// Keeps the newest bound.
+  void record_tick_bound(std::optional<TickBound> bound);
+  /// Returns an upper bound for the tick that closes at the command's send deadline.
+  [[nodiscard]] Tick compute_expiry_tick(const Command& command) const;
   void send_command(Instant now, Command command);
   void report_pending_commands();
   void refuse_expired_commands(Instant now);
@@ -174,6 +186,10 @@ class CommandSession final : public PathObserver {
   /// Both are of the last epoch that opened, in which all of `sent_` was sent.
   LogGeneration generation_;
   Tick opened_tick_;
+  Instant open_sent_at_;
+  /// Of `generation_`. Valid if its time is at least `clock_valid_since_`.
+  TickBound tick_bound_;
+  Instant clock_valid_since_ = Instant::min();
   uint64_t last_sequence_ = 0;
   /// `last_sequence_` when the latest outcome arrived or epoch opened.
   uint64_t sequence_at_outcome_ = 0;

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "base/ids.hpp"
+#include "base/log_generation.hpp"
 #include "base/time.hpp"
 
 namespace tickarena::client {
@@ -16,6 +19,12 @@ inline constexpr size_t kPathCount = 2;
 [[nodiscard]] inline bool depends_on_key_or_clock(ErrorCode code) {
   return code == ErrorCode::kUnauthenticated || code == ErrorCode::kTokenExpired;
 }
+
+/// At the local `time`, the arena had committed no tick after `tick`.
+struct TickBound {
+  Tick tick;
+  Instant time;
+};
 
 /// The paths of a view, as its command session uses them.
 class CommandTransport {
@@ -31,6 +40,10 @@ class CommandTransport {
   virtual void report_late_outcome(Instant now) = 0;
   [[nodiscard]] virtual Duration get_round_trip_time() const = 0;
   [[nodiscard]] virtual const std::string& get_identity_token() const = 0;
+  /// Returns the bound that the view's newest tick gives, if it is of `generation` and its age is
+  /// known.
+  [[nodiscard]] virtual std::optional<TickBound> find_tick_bound(
+      LogGeneration generation) const = 0;
 };
 
 /// A command session, as the view whose paths it shares sees it.
@@ -43,6 +56,8 @@ class PathObserver {
   virtual void on_path_deactivated(Instant now, PathIndex path) = 0;
   /// Returns an error if `message` is malformed.
   virtual Result<void> on_session_message(Instant now, PathIndex path, ByteView message) = 0;
+  /// The monotonic clock may have stopped at some time before `now`.
+  virtual void on_clock_suspended(Instant now) = 0;
   /// No path will be activated until the credentials change.
   virtual void on_paths_failed(Instant now, const Error& error) = 0;
 };

@@ -97,6 +97,17 @@ void ViewSession::on_clock_suspended(Instant now) {
   for (RouterPath& path : paths_) {
     path.on_clock_suspended(now);
   }
+  if (path_observer_ != nullptr) {
+    path_observer_->on_clock_suspended(now);
+  }
+}
+
+std::optional<TickBound> ViewSession::find_tick_bound(LogGeneration generation) const {
+  const std::optional<Instant> closed_at = get_primary().get_closed_at();
+  if (!closed_at || generation != get_generation()) {
+    return std::nullopt;
+  }
+  return TickBound{get_primary().get_stream_tick(), *closed_at};
 }
 
 void ViewSession::request_snapshot(Instant now) {

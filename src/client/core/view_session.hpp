@@ -92,6 +92,7 @@ class ViewSession final : public CommandTransport, private PathOwner {
   [[nodiscard]] const std::string& get_identity_token() const override {
     return get_primary().get_options().token;
   }
+  [[nodiscard]] std::optional<TickBound> find_tick_bound(LogGeneration generation) const override;
 
   /// Reports that the monotonic clock may have stopped while real time passed, as in a laptop's
   /// sleep. The view is stale until a new probe is answered.

@@ -30,11 +30,11 @@ OpenEpoch read_open_epoch(ByteReader& reader, bool is_join) {
   return message;
 }
 
-SubmitCommand read_submit_command(ByteReader& reader) {
-  const SubmitCommand message{.sequence = reader.read_varint(),
-                              .target_tick = {reader.read_varint()},
-                              .payload = read_tail(reader)};
-  if (message.sequence == 0) {
+SubmitCommand read_submit_command(ByteReader& reader, bool has_expiry) {
+  SubmitCommand message{.sequence = reader.read_varint(), .target_tick = {reader.read_varint()}};
+  message.expiry_tick = {has_expiry ? reader.read_varint() : 0};
+  message.payload = read_tail(reader);
+  if (message.sequence == 0 || (has_expiry && message.expiry_tick == Tick{})) {
     reader.fail();
   }
   return message;
@@ -65,9 +65,14 @@ void encode(const OpenEpoch& message, Bytes& output) {
 }
 
 void encode(const SubmitCommand& message, Bytes& output) {
-  ByteWriter writer = start_message(MessageType::kSubmitCommand, output);
+  const bool has_expiry = message.expiry_tick != Tick{};
+  ByteWriter writer = start_message(
+      has_expiry ? MessageType::kSubmitExpiringCommand : MessageType::kSubmitCommand, output);
   writer.write_varint(message.sequence);
   writer.write_varint(message.target_tick.value);
+  if (has_expiry) {
+    writer.write_varint(message.expiry_tick.value);
+  }
   writer.write_bytes(message.payload);
 }
 
@@ -131,7 +136,8 @@ Result<GatewayRequest> decode_gateway_request(ByteView input) {
       return finish(read_open_epoch(reader, type == MessageType::kJoinEpoch));
     }
     case MessageType::kSubmitCommand:
-      return finish(read_submit_command(reader));
+    case MessageType::kSubmitExpiringCommand:
+      return finish(read_submit_command(reader, type == MessageType::kSubmitExpiringCommand));
     case MessageType::kProbe:
       return finish(Probe{reader.read_varint()});
     default:

@@ -38,6 +38,8 @@ struct SubmitCommand {
   Tick target_tick;
   /// See docs/commands.md.
   ByteView payload;
+  /// Unless 0, the message is SubmitExpiringCommand, which is refused once this tick has closed.
+  Tick expiry_tick;
 };
 
 /// A command that a quorum has saved, and its position in the log.

@@ -23,6 +23,7 @@ enum class MessageType : uint8_t {
   kSessionError = 0x16,
   kSessionGeneration = 0x17,
   kJoinEpoch = 0x18,
+  kSubmitExpiringCommand = 0x19,
   kSubscribe = 0x20,
   kSnapshot = 0x21,
   kFrame = 0x22,

@@ -90,7 +90,7 @@ export class HeldCommands {
         ? this.arena.drive({ left: 0, right: 0, durationTicks: BRAKE_DURATION_TICKS, ...options })
         : this.arena.applyForce(options));
       // A brake is a further hold, which fits once another has expired. None expires in a pause.
-      if (exceedsQuota(outcome) ? this.isPaused() : !needsRepetition(outcome)) {
+      if (exceedsQuota(outcome) ? this.isPaused() : !needsRepetition(outcome, options)) {
         return outcome;
       }
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
@@ -119,9 +119,11 @@ function exceedsQuota(outcome?: CommandOutcome): boolean {
   return outcome?.status === "failed" && outcome.code === "quota_exceeded";
 }
 
-function needsRepetition(outcome: CommandOutcome): boolean {
+function needsRepetition(outcome: CommandOutcome, { tick }: HoldOptions): boolean {
   return outcome.status === "refused"
-    ? outcome.code === "suspended" || isRetryable(new TickarenaError(outcome.code, ""))
+    ? outcome.code === "suspended" ||
+        (outcome.code === "tick_closed" && !tick) ||
+        isRetryable(new TickarenaError(outcome.code, ""))
     : outcome.status === "unresolved";
 }
 

@@ -29,6 +29,16 @@ constexpr size_t kSearchesPerParticipantMax = 2;
 /// A further record replaces the one whose search finished first.
 constexpr size_t kSearchRecordCountMax = 2 * kSearchesPerArenaMax;
 
+Result<void> check_expiry(Tick expiry_tick, Tick next_tick) {
+  if (expiry_tick == Tick{} || next_tick <= expiry_tick) {
+    return {};
+  }
+  record_coverage("sequencer.expiry_tick_closed");
+  return make_error(ErrorCode::kTickClosed,
+                    "the command arrived after expiry_tick={}; the next tick is {}", expiry_tick,
+                    next_tick);
+}
+
 }  // namespace
 
 ArenaSessions::ArenaSessions(LeaderContext& context, const pb::ArenaRecord& arena)
@@ -319,6 +329,7 @@ void ArenaSessions::submit_command(SessionConnection& connection, const pb::Subm
                     .is_teacher = connection.is_teacher,
                     .sequence = command.sequence(),
                     .target_tick = {command.target_tick()},
+                    .expiry_tick = {command.expiry_tick()},
                     .payload = command.payload(),
                     .received_at = now});
 }
@@ -336,6 +347,9 @@ Result<void> ArenaSessions::admit_command(const SessionConnection& connection,
     return make_error(ErrorCode::kTooLarge, "command of {} bytes exceeds the maximum of {}",
                       command.payload().size(), limits::kCommandBytesMax);
   }
+  // take_commands() decides exactly. This check keeps an expired backlog from using rate tokens.
+  TICKARENA_RETURN_IF_ERROR(
+      check_expiry({command.expiry_tick()}, get_committed_tick(arena_).next()));
   if (!rate_limiters_[connection.participant_id].try_consume(now)) {
     record_coverage("sequencer.rate_limited");
     return make_error(ErrorCode::kRateLimited, "the limit is {} commands per second",
@@ -380,7 +394,10 @@ void ArenaSessions::take_commands(Tick tick, ProposedCommands& commands) {
   scheduled_counts_.erase(scheduled_counts_.begin(), scheduled_counts_.lower_bound(tick));
   const auto end = queue_.begin() + static_cast<int>(std::min(queue_.size(), kTickCommandCountMax));
   for (auto queued = queue_.begin(); queued != end; ++queued) {
-    if (const Result<void> checked = reserve_target_tick(queued->target_tick, tick); !checked) {
+    if (const Result<void> checked = check_expiry(queued->expiry_tick, tick).and_then([&] {
+          return reserve_target_tick(queued->target_tick, tick);
+        });
+        !checked) {
       refuse_queued_command(*queued, checked.error());
       continue;
     }

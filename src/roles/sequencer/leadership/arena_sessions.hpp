@@ -66,6 +66,7 @@ class ArenaSessions {
     bool is_teacher = false;
     uint64_t sequence = 0;
     Tick target_tick;
+    Tick expiry_tick;
     Bytes payload;
     Instant received_at;
   };

@@ -111,6 +111,78 @@ TEST_F(CommandSessionTest, ReportsEachOutcomeOnce) {
   EXPECT_EQ(commands->get_unresolved_count(), 0);
 }
 
+class CommandExpiry : public CommandSessionTest {
+ protected:
+  /// The send timeout, and the margin for uncommitted ticks.
+  static constexpr double kLifetimeTicks = 165;
+
+  double get_last_expiry_tick() const {
+    return static_cast<double>(get_requests<SubmitCommand>().back().expiry_tick.value);
+  }
+};
+
+TEST_F(CommandExpiry, CountsTheTicksThatMayHaveClosedWithoutAFrame) {
+  submit_commands({"x"});
+  EXPECT_NEAR(get_last_expiry_tick(), 9 + kLifetimeTicks, 1);
+  now += 10s;
+  submit_commands({"y"});
+  EXPECT_NEAR(get_last_expiry_tick(), 609 + kLifetimeTicks, 1);
+}
+
+TEST_F(CommandExpiry, FollowsTheAcknowledgementsOfAHeldArena) {
+  now += 1s;
+  submit_commands({"x"});
+  deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
+  submit_commands({"y"});
+  EXPECT_NEAR(get_last_expiry_tick(), 10 + kLifetimeTicks, 1);
+}
+
+TEST_F(CommandExpiry, FollowsTheViewOfAHeldArena) {
+  run_with_responsive_router(10s);
+  submit_commands({"x"});
+  EXPECT_NEAR(get_last_expiry_tick(), kLifetimeTicks, 3);
+}
+
+TEST_F(CommandExpiry, IgnoresAViewOfAnotherGeneration) {
+  drop_connection();
+  accept_connection();
+  deliver_message(SessionGeneration{{{1}}});
+  deliver_message(EpochOpened{2, kArenaId, {1}, {5000}});
+  run_with_responsive_router(1s);
+  submit_commands({"x"});
+  EXPECT_NEAR(get_last_expiry_tick(), 5060 + kLifetimeTicks, 1);
+}
+
+TEST_F(CommandExpiry, ResentCopyGetsOnlyTheRemainingTime) {
+  submit_commands({"x"});
+  now += 1s;
+  drop_connection();
+  accept_connection();
+  confirm_epoch();
+  EXPECT_NEAR(get_last_expiry_tick(), 9 + kLifetimeTicks - 60, 3);
+}
+
+TEST_F(CommandExpiry, ScheduledCommandHasNoneAndGivesNoBound) {
+  now += 1s;
+  ASSERT_TRUE(commands->submit_command(now, "x", Tick{180}));
+  EXPECT_EQ(get_last_expiry_tick(), 0);
+  deliver_message(Acknowledgement{kArenaId, {1, {180}, 0}});
+  submit_commands({"y"});
+  EXPECT_NEAR(get_last_expiry_tick(), 69 + kLifetimeTicks, 1);
+}
+
+TEST_F(CommandExpiry, ClockSuspensionRequiresANewerEpoch) {
+  for (const uint32_t expected_epoch : {2, 3}) {
+    now += 1ms;
+    client->get_view_session().on_clock_suspended(now);
+    expected_epoch == 2 ? submit_commands({"x"}) : confirm_epoch();
+    EXPECT_EQ(get_last_open().epoch, expected_epoch);
+    EXPECT_THAT(get_sent_commands(), IsEmpty());
+  }
+  deliver_message(EpochOpened{3, kArenaId, {1}, {5000}});
+  EXPECT_NEAR(get_last_expiry_tick(), 5000 + kLifetimeTicks, 1);
+}
+
 TEST_F(CommandSessionTest, ResendsOnlyUnsavedCommandsInOrderAfterRouterLoss) {
   submit_commands({"v", "w", "x", "y"});
   deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});

@@ -26,13 +26,14 @@ void FakeGateway::close_session(const Handle& handle) {
 }
 
 void FakeGateway::submit_command(const Handle& handle, uint64_t sequence, const Bytes& payload,
-                                 uint64_t target_tick) {
+                                 uint64_t target_tick, uint64_t expiry_tick) {
   pb::SessionRequestBatch batch;
   pb::SubmitCommand& command = *batch.add_commands();
   command.set_handle(handle.value);
   command.set_sequence(sequence);
   command.set_payload(payload);
   command.set_target_tick(target_tick);
+  command.set_expiry_tick(expiry_tick);
   network_.send(handle.leader_id, Channel::kSession, batch);
 }
 

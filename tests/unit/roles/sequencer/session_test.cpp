@@ -52,6 +52,47 @@ TEST_F(Sessions, FirstCopyOfACommandDecidesItForBothPaths) {
   EXPECT_THAT(export_commands(), SizeIs(5));
 }
 
+TEST_F(Sessions, CommandIsSavedUpToItsExpiryTick) {
+  start_cluster();
+  const auto& handle = open_session({});
+  submit_commands(handle, 1, 1);
+  const uint64_t tick = handle.outcomes.at(1).tick();
+  for (uint64_t sequence = 2; sequence <= 30; ++sequence) {
+    get_gateway().submit_command(handle, sequence, "x", 0, tick + sequence - 2);
+  }
+  wait_until([&] { return handle.outcomes.size() == 30; });
+  const uint64_t closing_tick = handle.outcomes.at(30).tick();
+  ASSERT_GT(closing_tick, tick);
+  for (uint64_t sequence = 2; sequence <= 30; ++sequence) {
+    EXPECT_EQ(get_refusal(handle, sequence) == ErrorCode::kTickClosed,
+              tick + sequence - 2 < closing_tick);
+  }
+  EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+}
+
+TEST_F(Sessions, ExpiredCopyOfASavedCommandIsNotRefused) {
+  start_cluster();
+  const auto& first = open_session({.is_joinable = true});
+  const auto& second = open_session({.is_join = true});
+  submit_commands(first, 1, 2);
+  get_gateway().submit_command(second, 2, "2", 0, first.outcomes.at(2).tick());
+  submit_commands(second, 3, 3);
+  EXPECT_THAT(get_acknowledged_commands(second), SizeIs(3));
+}
+
+TEST_F(Sessions, ExpiredBacklogUsesNoRateTokens) {
+  start_cluster();
+  const auto& handle = open_session({});
+  submit_commands(handle, 1, 1);
+  uint64_t sequence = 2;
+  for (; sequence < uint64_t{2} * limits::kCommandBurstMax; ++sequence) {
+    get_gateway().submit_command(handle, sequence, "x", 0, 1);
+  }
+  submit_commands(handle, sequence, sequence);
+  EXPECT_EQ(get_refusal(handle, sequence - 1), ErrorCode::kTickClosed);
+  EXPECT_THAT(get_acknowledged_commands(handle), SizeIs(2));
+}
+
 TEST_F(Sessions, OnlyTheOpenEpochOfARouterCanBeJoined) {
   start_cluster();
   open_session({});
