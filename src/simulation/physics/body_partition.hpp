@@ -18,6 +18,8 @@ class BodyPartition {
   /// Each index needs a parent, which may be itself, before its first use.
   void set_parent(BodyIndex index, uint32_t parent) { parents_[index] = parent; }
 
+  [[nodiscard]] uint16_t get_parent(BodyIndex index) const { return parents_[index]; }
+
   /// True implies that both are in one set.
   [[nodiscard]] bool have_equal_parents(BodyIndex index_a, BodyIndex index_b) const {
     return parents_[index_a] == parents_[index_b];

@@ -43,7 +43,8 @@ void EnergyLimiter::select_islands(const State& state, Workspace& workspace) {
       roots.insert(partition.find_root(index));
     }
   };
-  for (const ContactGraph::Contact contact : workspace.graph.get_contacts()) {
+  for (const uint32_t contact_index : workspace.island_table.get_precise_contacts()) {
+    const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
     add_constraint(contact.index_a, contact.index_b, contact_roots);
     if (is_moving_kinematic_body(state, contact.index_a) ||
         is_moving_kinematic_body(state, contact.index_b)) {

@@ -249,8 +249,8 @@ void MechanismSelector::measure_damped_contact(const State& state, ContactGraph:
 
 void MechanismSelector::measure_islands(const State& state, Workspace& workspace) {
   BodyPartition& partition = workspace.partition;
+  const std::span<const BodyIndex> bodies = workspace.island_table.get_precise_bodies();
   const BodySet loop_bodies = find_loop_bodies(state, partition);
-  const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
   for (const BodyIndex index : bodies) {
     partition.set_parent(index, index);
     islands_[index] = {.soft_body_count =
@@ -269,8 +269,8 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     part.ground_joint_count += is_ground_joint(joint) ? 1 : 0;
     part.has_loop = loop_bodies.contains(select_body(joint));
   });
-  const Manifold* next_manifold = workspace.graph.get_manifolds().data();
-  for (const ContactGraph::Contact contact : workspace.graph.get_contacts()) {
+  for (const uint32_t contact_index : workspace.island_table.get_precise_contacts()) {
+    const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
     const PairMaterial& material = get_material(state, contact);
     if (material.immovable_mask == 0) {
       partition.unite(contact.index_a, contact.index_b);
@@ -279,7 +279,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     part.row_count += get_point_count(static_cast<PairKind>(contact.pair_kind)) + 1;
     ++part.contact_count;
     part.has_uneven_masses |= is_uneven(state, material);
-    const Manifold& manifold = *next_manifold++;
+    const Manifold& manifold = workspace.graph.get_manifolds()[contact_index];
     part.coupling_contact_count += is_coupling(state, contact, material, manifold) ? 1 : 0;
     part.has_oblique_contact |= !is_aligned_with_gravity(state, contact, manifold);
     if (is_damped_floor(state)) {
@@ -323,9 +323,10 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
   }
 }
 
-void MechanismSelector::mark_uneven_stacks(const State& state, BodyPartition& partition) {
+void MechanismSelector::mark_uneven_stacks(const State& state, Workspace& workspace) {
+  BodyPartition& partition = workspace.partition;
   const auto get_mass = [&](BodyIndex index) { return state.properties[index].mass; };
-  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+  for (const BodyIndex index : workspace.island_table.get_precise_bodies()) {
     Island& island = islands_[partition.find_root(index)];
     if (island.joint_count != 0 || island.contact_count <= kEvenContactCountMax) {
       continue;
@@ -346,11 +347,18 @@ void MechanismSelector::classify_islands(const State& state, Workspace& workspac
   small_island_bodies_.clear();
   small_island_contacts_.clear();
   has_refined_contacts_ = false;
-  if (!get_rules(state.version).has_mechanism_solver) {
+  const Rules rules = get_rules(state.version);
+  if (rules.has_island_table) {
+    workspace.island_table.find_islands(state, workspace);
+  }
+  if (!rules.has_mechanism_solver) {
     return;
   }
+  if (!rules.has_island_table) {
+    workspace.island_table.select_all(state, workspace.graph);
+  }
   measure_islands(state, workspace);
-  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+  for (const BodyIndex index : workspace.island_table.get_precise_bodies()) {
     const uint32_t root = workspace.partition.find_root(index);
     const Island& island = islands_[root];
     const bool is_damped = is_damped_floor(state) && !island.has_fast_impact;
@@ -368,7 +376,7 @@ void MechanismSelector::classify_islands(const State& state, Workspace& workspac
     }
   }
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
-  for (uint32_t index = 0; has_refined_contacts_ && index < contacts.size(); ++index) {
+  for (const uint32_t index : workspace.island_table.get_precise_contacts()) {
     if (is_in_small_island(contacts[index])) {
       small_island_contacts_.push_back(index);
     }
@@ -382,7 +390,8 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
     for (const BodyIndex root : roots_) {
       if (Island& island = islands_[root]; island.mechanism_index == kNoIndex &&
                                            is_matching(island) &&
-                                           row_count + island.row_count <= row_budget) {
+                                           (get_rules(state.version).has_island_budgets ||
+                                            row_count + island.row_count <= row_budget)) {
         island.mechanism_index = mechanism_count++;
         row_count += island.row_count;
       }
@@ -459,10 +468,12 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
     return {};
   }
   if (state.settings.gravity != Vector2{}) {
-    mark_uneven_stacks(state, workspace.partition);
+    mark_uneven_stacks(state, workspace);
   }
   // The kernels would let linked bodies rebound from an inelastic impact.
-  for (uint32_t index = 0; is_damped_floor(state) && index < contacts.size(); ++index) {
+  const std::span<const uint32_t> precise_contacts = workspace.island_table.get_precise_contacts();
+  for (const uint32_t index :
+       precise_contacts.first(is_damped_floor(state) ? precise_contacts.size() : 0)) {
     const ContactGraph::Contact contact = contacts[index];
     const Island& island = islands_[workspace.partition.find_root(
         select_body(contact.index_a, contact.index_b, get_material(state, contact).share_a))];
@@ -488,7 +499,7 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
   };
   state.awake_joints.for_each(
       [&](uint32_t index) { add_constraint(select_body(state.joints[index]), false, index); });
-  for (uint32_t index = 0; index < contacts.size(); ++index) {
+  for (const uint32_t index : precise_contacts) {
     const ContactGraph::Contact contact = contacts[index];
     add_constraint(
         select_body(contact.index_a, contact.index_b, get_material(state, contact).share_a), true,

@@ -123,7 +123,7 @@ class MechanismSelector {
   void measure_islands(const State& state, Workspace& workspace);
   /// Sets Island::has_uneven_masses for the islands without joints in which any two bodies are
   /// uneven, whether or not they touch.
-  void mark_uneven_stacks(const State& state, BodyPartition& partition);
+  void mark_uneven_stacks(const State& state, Workspace& workspace);
   /// Sets Island::mechanism_index. Returns false if no island gets one.
   bool assign_mechanisms(const State& state);
   /// Clears Constraint::is_in_loop for the joints of open branches.

@@ -339,6 +339,14 @@ void MechanismSolver::assign_budgets(const State& state) {
     if (!mechanism.has_joint) {
       mechanism.budget = std::min(mechanism.budget, unjointed_budget_max);
     }
+    if (get_rules(state.version).has_island_budgets) {
+      // What the mechanism would get alone in an arena.
+      const int64_t row_budget = mechanism.row_count * kRowBudget;
+      mechanism.budget =
+          mechanism.has_joint
+              ? row_budget + std::min(mechanism.row_count * kSharedRowBudgetMax, kSharedBudget)
+              : std::min(row_budget, kUnjointedBudgetMax);
+    }
     const MechanismView view = get_view(mechanism);
     mechanism.is_abandoned =
         std::ranges::any_of(
@@ -397,8 +405,11 @@ void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int su
     const size_t group = mechanism.has_joint ? 1 : 0;
     int64_t& step_budget = step_budgets_[group];
     const int64_t surplus = std::max<int64_t>(step_budget - cost_per_row * row_counts_[group], 0);
-    const int64_t previous_budget = mechanism.budget =
-        std::min({mechanism.budget, step_budget, surplus + kRowBudget * mechanism.row_count});
+    if (!get_rules(state.version).has_island_budgets) {
+      mechanism.budget =
+          std::min({mechanism.budget, step_budget, surplus + kRowBudget * mechanism.row_count});
+    }
+    const int64_t previous_budget = mechanism.budget;
     const IntegrationResult result = integrate_mechanism(state, workspace, view, substep,
                                                          mechanism.halving_count, mechanism.budget);
     mechanism.is_abandoned = result == IntegrationResult::kFailed;

@@ -48,6 +48,13 @@ struct Rules {
   /// StiffnessSelector gives coupled contacts more stiffness and iterations. Otherwise each pass
   /// has one iteration.
   bool has_contact_iterations;
+  /// MotionClamp keeps the center of each dynamic body out of the others.
+  bool has_motion_clamp;
+  /// IslandTable selects the islands that MechanismSelector examines. On a damped floor, the others
+  /// use only the kernels.
+  bool has_island_table;
+  /// The budgets for factorization and contact iterations apply per island instead of per arena.
+  bool has_island_budgets;
 };
 
 constexpr Rules get_rules(EngineVersion version) {
@@ -67,7 +74,10 @@ constexpr Rules get_rules(EngineVersion version) {
           .has_fast_spin = version >= 3,
           .has_strict_free_rest = version >= 3,
           .has_precise_joint_errors = version >= 3,
-          .has_contact_iterations = version >= 3};
+          .has_contact_iterations = version >= 3,
+          .has_motion_clamp = version >= 4,
+          .has_island_table = version >= 4,
+          .has_island_budgets = false};
 }
 
 }  // namespace tickarena::physics

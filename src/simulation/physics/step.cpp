@@ -41,6 +41,9 @@ void build_contact_graph(State& state, Workspace& workspace) {
   }
   state.unpaired_bodies = search.deferred_bodies;
   state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
+  if (get_rules(state.version).has_motion_clamp) {
+    workspace.motion_clamp.record_overlaps(graph);
+  }
   workspace.mechanism_selector.classify_islands(state, workspace);
   sweep_contacts(state, workspace);
   workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
@@ -48,11 +51,17 @@ void build_contact_graph(State& state, Workspace& workspace) {
   refine_contacts(state, workspace);
   workspace.energy_limiter.select_islands(state, workspace);
   workspace.stiffness_selector.select_factors(state, workspace);
-  workspace.stiffness_selector.limit_warm_start(state, graph);
+  workspace.stiffness_selector.limit_warm_start(state, workspace);
   graph.build_groups(workspace.stiffness_selector.get_contact_order());
 }
 
 void record_start_poses(const State& state, Workspace& workspace) {
+  if (get_rules(state.version).has_motion_clamp) {
+    for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+      const Body& body = state.bodies[index];
+      workspace.start_poses[index] = {body.transform.position, body.motion.angle};
+    }
+  }
   state.awake_joints.for_each([&](uint32_t joint_index) {
     for (const BodyIndex index : state.joints[joint_index].body_indices) {
       const Body& body = state.bodies[index];
@@ -158,8 +167,13 @@ void Engine::step() {
     list_awake_bodies(state);
   }
   stop_at_static_bodies(state, workspace.sweeps);
+  if (get_rules(state.version).has_motion_clamp) {
+    workspace.motion_clamp.clamp_motions(state, workspace);
+  }
+  // Pruning decides the order of later pairs, so its time must not depend on a distant island.
   if (state.step_count % kSleepPeriod == 0 &&
-      (put_islands_to_sleep(state, workspace) || state.step_count % kPrunePeriod == 0)) {
+      (put_islands_to_sleep(state, workspace) || state.step_count % kPrunePeriod == 0 ||
+       get_rules(state.version).has_island_table)) {
     prune_pairs(state);
   }
   workspace.graph.clear(get_moved_bodies());

@@ -114,26 +114,69 @@ void StiffnessSelector::divide_budget(const State& state) {
 }
 
 void StiffnessSelector::sort_contacts(uint32_t contact_count) {
+  // Most contacts have one iteration. Counting those in memory would serialize the loops.
+  grow_to(order_storage_, 2 * contact_count);
+  uint32_t* const iterated_indices = order_storage_.data() + contact_count;
+  uint32_t iterated_count = 0;
+  uint32_t single_offset = contact_count;
+  for (uint32_t index = contact_count; index-- > 0;) {
+    const uint32_t is_single = get_iteration_count(index) == 1 ? 1 : 0;
+    order_storage_[single_offset - 1] = iterated_indices[iterated_count] = index;
+    single_offset -= is_single;
+    iterated_count += 1 - is_single;
+  }
+  std::reverse(iterated_indices, iterated_indices + iterated_count);
   std::array<uint32_t, kStiffnessFactorMax + 1> offsets{};
-  for (uint32_t index = 0; index < contact_count; ++index) {
+  for (const uint32_t index : std::span(iterated_indices, iterated_count)) {
     ++offsets[get_iteration_count(index)];
   }
   uint32_t offset = 0;
   for (int32_t count = kStiffnessFactorMax; count > 0; --count) {
     offset += std::exchange(offsets[count], offset);
   }
-  grow_to(order_storage_, contact_count);
-  for (uint32_t index = 0; index < contact_count; ++index) {
+  for (const uint32_t index : std::span(iterated_indices, iterated_count)) {
     order_storage_[offsets[get_iteration_count(index)]++] = index;
   }
   order_ = std::span(order_storage_).first(contact_count);
+}
+
+void StiffnessSelector::select_local_factors(const State& state, const Workspace& workspace) {
+  const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
+  const bool is_damped = is_damped_floor(state);
+  const bool has_soft_bodies = !state.soft_bodies.is_empty();
+  const bool has_joints = !state.awake_joints.is_empty();
+  for (uint32_t index = 0; index < contacts.size(); ++index) {
+    const IslandTable::Island island = workspace.island_table.get_island(index);
+    Stiffness& stiffness = contacts_[index] = {};
+    if (has_joints && has_jointed_body(state, contacts[index])) {
+      continue;
+    }
+    if (is_damped && island.iteration_count != 0) {
+      stiffness.iteration_count = island.iteration_count;
+    } else if ((island.flags & (IslandTable::kIsCoupled | IslandTable::kHasKinematicBody)) ==
+                   IslandTable::kIsCoupled &&
+               island.contact_count > 1) {
+      const int64_t count = island.contact_count;
+      const int64_t factor_max =
+          is_damped ? std::min<int64_t>(2 * count, kStiffnessFactorMax) : kStiffnessFactorMax;
+      const int64_t share = get_rules(state.version).has_island_budgets
+                                ? factor_max * count
+                                : std::clamp(kStiffnessBudget, count, factor_max * count);
+      stiffness.iteration_count = narrow((share + count - 1) / count);
+      if (!has_soft_bodies || !has_soft_overlap(state, contacts[index])) {
+        stiffness.compliance = narrow(kUnitOne * count / share);
+      }
+    }
+  }
 }
 
 void StiffnessSelector::select_factors(const State& state, Workspace& workspace) {
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
   const auto contact_count = static_cast<uint32_t>(contacts.size());
   grow_to(contacts_, contact_count);
-  if (get_rules(state.version).has_contact_iterations) {
+  if (get_rules(state.version).has_island_table) {
+    select_local_factors(state, workspace);
+  } else if (get_rules(state.version).has_contact_iterations) {
     measure_islands(state, workspace);
     divide_budget(state);
     const bool has_soft_bodies = !state.soft_bodies.is_empty();
@@ -152,15 +195,18 @@ void StiffnessSelector::select_factors(const State& state, Workspace& workspace)
   sort_contacts(contact_count);
 }
 
-void StiffnessSelector::limit_warm_start(State& state, const ContactGraph& graph) const {
+void StiffnessSelector::limit_warm_start(State& state, const Workspace& workspace) const {
   // The weight of 384 times the pair's reduced mass at 10 m/s^2.
   constexpr int64_t kWarmStartImpulseMax = to_q<kImpulseFractionBits>(16);
   if (!get_rules(state.version).has_contact_iterations) {
     return;
   }
-  const std::span<const ContactGraph::Contact> contacts = graph.get_contacts();
+  const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
+  const bool has_island_table = get_rules(state.version).has_island_table;
   for (uint32_t index = 0; index < contacts.size(); ++index) {
-    if (!islands_[contact_roots_[index]].has_kinematic_body) {
+    if (has_island_table
+            ? (workspace.island_table.get_island(index).flags & IslandTable::kHasKinematicBody) == 0
+            : !islands_[contact_roots_[index]].has_kinematic_body) {
       continue;
     }
     Pair& pair = state.pair_lists[contacts[index].pair_kind].pairs[contacts[index].pair_index];

@@ -34,7 +34,7 @@ class StiffnessSelector {
 
   /// Follows the first select_factors() of a step. Limits the warm start in the islands that touch
   /// a kinematic body: the impulses of a jam would eject a body as soon as one of them is missing.
-  void limit_warm_start(State& state, const ContactGraph& graph) const;
+  void limit_warm_start(State& state, const Workspace& workspace) const;
 
   /// Returns the Q1.30 inverse of the contact's factor.
   [[nodiscard]] int32_t get_compliance(uint32_t contact_index) const {
@@ -68,6 +68,8 @@ class StiffnessSelector {
   void measure_islands(const State& state, Workspace& workspace);
   /// Sets Island::stiffness for `roots_`.
   void divide_budget(const State& state);
+  /// Replaces both under Rules::has_island_table. Each island has the whole kStiffnessBudget.
+  void select_local_factors(const State& state, const Workspace& workspace);
   void sort_contacts(uint32_t contact_count);
 
   /// By the root in Workspace::partition.

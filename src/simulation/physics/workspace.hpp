@@ -11,11 +11,13 @@
 #include "simulation/physics/contact_refresher.hpp"
 #include "simulation/physics/energy_limiter.hpp"
 #include "simulation/physics/impact_solver.hpp"
+#include "simulation/physics/island_table.hpp"
 #include "simulation/physics/joint_block_solver.hpp"
 #include "simulation/physics/joint_graph.hpp"
 #include "simulation/physics/mechanism_selector.hpp"
 #include "simulation/physics/mechanism_solver.hpp"
 #include "simulation/physics/memory.hpp"
+#include "simulation/physics/motion_clamp.hpp"
 #include "simulation/physics/seam_filter.hpp"
 #include "simulation/physics/state.hpp"
 #include "simulation/physics/stiffness_selector.hpp"
@@ -55,6 +57,7 @@ struct Workspace {
   /// contact that has MechanismRow::substep_geometries. Under Rules::has_ordered_impacts, other
   /// bodies keep that pose until the last substep.
   std::vector<Pose> start_poses = std::vector<Pose>(kBodyCountMax);
+  IslandTable island_table;
   ImpactSolver impact_solver;
   ContactRefresher contact_refresher;
   MechanismSelector mechanism_selector;
@@ -67,6 +70,7 @@ struct Workspace {
   /// By the root in `partition`, for put_islands_to_sleep() and sweep_contacts().
   std::vector<IslandCounts> island_counts = std::vector<IslandCounts>(kBodyCountMax + 1);
   SeamFilter seam_filter;
+  MotionClamp motion_clamp;
   /// By PairKind, the contacts whose gap may close during this step.
   std::array<std::vector<uint32_t>, kPairKindCount> closing_contacts;
   /// The contacts of balls that move along a static box or polygon.
