@@ -10,6 +10,11 @@ inline bool is_damped_floor(const State& state) {
   return state.settings.linear_damping >= to_fixed(1) && state.settings.gravity == Vector2{};
 }
 
+/// Returns true if IslandProjector measures and corrects the results of the kernels.
+inline bool has_island_projection(const State& state) {
+  return get_rules(state.version).has_island_projection && is_damped_floor(state);
+}
+
 /// Returns true if every impact of the world is worth solving exactly. Under
 /// Rules::has_mechanism_solver, MechanismSelector decides that for each island instead.
 inline bool is_small_experiment(const State& state) {

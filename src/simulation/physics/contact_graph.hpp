@@ -150,4 +150,18 @@ class ContactGraph {
   std::vector<Group> groups_;
 };
 
+inline Fixed get_least_separation(ContactGraph::Contact contact, const Manifold& manifold) {
+  return get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1
+             ? manifold.first_point.separation
+             : std::min(manifold.first_point.separation, manifold.second_point.separation);
+}
+
+/// Returns the speed at which the centers approach along the normal.
+inline Fixed compute_approach_speed(const State& state, ContactGraph::Contact contact,
+                                    const Manifold& manifold) {
+  return project(
+      state.bodies[contact.index_a].motion.velocity - state.bodies[contact.index_b].motion.velocity,
+      manifold.frame.normal);
+}
+
 }  // namespace tickarena::physics

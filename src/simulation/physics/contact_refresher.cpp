@@ -244,7 +244,7 @@ void ContactRefresher::collect_candidates(const State& state, const ContactGraph
 
 void ContactRefresher::open_graph(State& state, Workspace& workspace) {
   if (!std::exchange(is_graph_open_, true)) {
-    finish_contacts(state, workspace);
+    finish_contacts(state, workspace, /*is_final=*/false);
     workspace.graph.dissolve_groups();
   }
 }

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "simulation/physics/accuracy.hpp"
 #include "simulation/physics/simd_targets.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -29,6 +30,8 @@ constexpr int32_t kImpactSpeedMin = to_q<kImpulseFractionBits>(0.0002);
 /// first value is for the other point of that contact, the second for other contacts of its bodies.
 constexpr int32_t kFlatImpactGapMax = to_q<kImpulseFractionBits>(0.001 * kSubstepsPerSecond);
 constexpr int32_t kSimultaneousGapMax = to_q<kImpulseFractionBits>(0.0001 * kSubstepsPerSecond);
+/// For IslandProjector, a point with a smaller gap is closed.
+constexpr int32_t kClosedSeparationMax = to_q<kImpulseFractionBits>(0.00005 * kSubstepsPerSecond);
 /// Each pass carries an impact at least one body further along a row of touching bodies.
 constexpr int kBouncePassCountMax = 5;
 
@@ -60,6 +63,8 @@ struct PointConstraint {
   IntVector initial_separation;
   IntVector separation;
   IntVector impulse;
+  /// The sum of `impulse` over the completed substeps. Valid only for IslandProjector.
+  IntVector step_impulse;
 };
 
 template <int kPointCount>
@@ -79,6 +84,8 @@ struct ContactBatch {
   IntVector tangent_mass;
   IntVector friction;
   IntVector tangent_impulse;
+  /// As PointConstraint::step_impulse.
+  IntVector tangent_step_impulse;
   IntVector restitution;
   int32_t iteration_count_max;
   /// No contact had an impulse at the start of the step.
@@ -266,6 +273,19 @@ struct BatchPreparer {
         batch.point_couplings[index] = scale(coupling, point.mass);
       }
     }
+    // ContactRefresher prepares the batches again within a step.
+    RowVectors previous{0, 0, 0, 0};
+    if (const auto results = workspace.island_projector.get_results(); !results.empty()) {
+      static constexpr IslandProjector::ContactResult kNoResult;
+      previous = load_rows([&](uint32_t lane) {
+        const uint32_t index = sources.contact_indices[lane];
+        return index < results.size() ? &results[index] : &kNoResult;
+      });
+    }
+    for (int index = 0; index < kPointCount; ++index) {
+      batch.points[index].step_impulse = index == 0 ? previous.x : previous.y;
+    }
+    batch.tangent_step_impulse = previous.z;
     batch.was_unloaded = get_lane_bits((abs(pair.y) | pair.z | pair.w) > 0) == 0;
     const MechanismSelector& selector = workspace.mechanism_selector;
     batch.has_small_island =
@@ -617,6 +637,86 @@ struct BatchFinisher {
   }
 };
 
+struct BatchImpulseAccumulator {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>) const {
+    for (PointConstraint& point : batch.points) {
+      point.step_impulse = point.step_impulse + point.impulse;
+    }
+    batch.tangent_step_impulse = batch.tangent_step_impulse + batch.tangent_impulse;
+  }
+};
+
+/// Stores the results for IslandProjector and, with `is_final`, passes the residuals to it.
+struct BatchResidualFinder {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch,
+                             std::span<const uint32_t> contact_indices,
+                             Workspace& workspace) const {
+    const PointConstraint& first = batch.points[0];
+    const PointConstraint& last = batch.points[kPointCount - 1];
+    // An absent second point must not count: whether a lane has one depends on the vector width.
+    const IntVector separation =
+        select(last.mass > 0, min(first.separation, last.separation), first.separation);
+    // ImpactSolver needs the full speed of a contact with restitution. A value of 1 only selects
+    // it.
+    const Mask is_touching =
+        mask_or((first.step_impulse | last.step_impulse) > 0,
+                mask_and(separation < kClosedSeparationMax, batch.restitution < 2));
+    IntVector point_bits = 0;
+    for (int index = 0; index < kPointCount; ++index) {
+      const PointConstraint& point = batch.points[index];
+      const Mask is_near = mask_or(point.step_impulse > 0,
+                                   point.separation - kFlatImpactGapMax < max(separation, 0));
+      point_bits = point_bits |
+                   select(mask_and(mask_and(is_touching, is_near), point.mass > 0), 1 << index, 0);
+    }
+    store_rows(
+        {first.step_impulse, kPointCount == 2 ? last.step_impulse : 0, batch.tangent_step_impulse,
+         point_bits},
+        [&](uint32_t lane) {
+          return &results[contact_indices[std::min<size_t>(lane, contact_indices.size() - 1)]];
+        });
+    if (!is_final || get_lane_bits(is_touching) == 0) {
+      return;
+    }
+    const TwistPair twists =
+        load_twists(batch, workspace.solver_bodies.data(), &SolverBody::velocity);
+    const WideVector linear = project_linear(twists, batch.normal);
+    IntVector residual = 0;
+    for (const PointConstraint& point : batch.points) {
+      const IntVector velocity = add_spin(linear, twists, point.arms);
+      const IntVector approach = select(point.separation > kClosedSeparationMax, 0, -velocity);
+      residual = max(residual, select(mask_and(is_touching, point.mass > 0),
+                                      max(approach, min(velocity, point.step_impulse)), 0));
+    }
+    residual =
+        shift_left<kFixedFractionBits - kImpulseFractionBits>(min(residual, kContactImpulseMax));
+    const auto& [a, b] = twists;
+    const IntVector speed = max(max(abs(a.x), abs(a.y)), max(abs(b.x), abs(b.y)));
+    // The sum of smaller residuals stays below the tolerance of an island.
+    uint32_t bits = get_lane_bits(residual > shift_right<13>(speed) + 8);
+    if (bits == 0) {
+      return;
+    }
+    int32_t residuals[kLaneCount];
+    int32_t speeds[kLaneCount];
+    store_lanes(residual, residuals);
+    store_lanes(speed, speeds);
+    for (; bits != 0; bits &= bits - 1) {
+      const uint32_t lane = std::countr_zero(bits);
+      if (lane >= contact_indices.size()) {
+        break;
+      }
+      workspace.island_projector.add_residual(
+          workspace.island_table.get_root(contact_indices[lane]), residuals[lane], speeds[lane]);
+    }
+  }
+
+  IslandProjector::ContactResult* results;
+  bool is_final;
+};
+
 }  // namespace
 
 void prepare_batches(const State& state, Workspace& workspace) {
@@ -652,6 +752,9 @@ void solve_batches(const State& state, Workspace& workspace, SolverPass pass) {
     } else {
       for_each_batch(workspace, BatchSolver<SolverPass::kRelax>{dither, iteration}, bodies);
     }
+  }
+  if (pass != SolverPass::kPush && has_island_projection(state)) {
+    for_each_batch(workspace, BatchImpulseAccumulator());
   }
 }
 
@@ -698,8 +801,13 @@ void release_batches(Workspace& workspace, int substep) {
   for_each_batch(workspace, BatchReleaser{substep}, workspace);
 }
 
-void finish_batches(State& state, Workspace& workspace) {
+void finish_batches(State& state, Workspace& workspace, bool is_final) {
   for_each_batch(workspace, BatchFinisher(), state, workspace);
+  if (has_island_projection(state) &&
+      (!is_final || workspace.island_table.has_projectable_island())) {
+    auto* const results = workspace.island_projector.allocate_results(state.contact_count);
+    for_each_batch(workspace, BatchResidualFinder{results, is_final}, workspace);
+  }
 }
 
 }  // namespace tickarena::physics::HWY_NAMESPACE
@@ -742,8 +850,8 @@ void release_contacts(Workspace& workspace, int substep) {
   }
 }
 
-void finish_contacts(State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(finish_batches)(state, workspace);
+void finish_contacts(State& state, Workspace& workspace, bool is_final) {
+  HWY_DYNAMIC_DISPATCH(finish_batches)(state, workspace, is_final);
 }
 
 }  // namespace tickarena::physics

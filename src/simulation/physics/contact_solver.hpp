@@ -27,7 +27,7 @@ void bounce_contacts(const Settings& settings, Workspace& workspace);
 /// Disables the contacts whose Manifold::Point::release_substep is `substep`.
 void release_contacts(Workspace& workspace, int substep);
 
-/// Stores the impulses in the pairs.
-void finish_contacts(State& state, Workspace& workspace);
+/// Stores the impulses in the pairs. With `is_final`, also passes the residuals to IslandProjector.
+void finish_contacts(State& state, Workspace& workspace, bool is_final);
 
 }  // namespace tickarena::physics

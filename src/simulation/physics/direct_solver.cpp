@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "simulation/physics/memory.hpp"
+
 namespace tickarena::physics {
 namespace {
 
@@ -30,8 +32,13 @@ int64_t multiply_wide(int64_t value, int64_t factor) {
 
 /// The same for the factors of a matrix, whose range only its conditioning bounds.
 int64_t multiply_saturating(int64_t value, int64_t factor) {
-  const Int128 product = (Int128{value} * factor + kUnitOne / 2) >> kUnitFractionBits;
-  return static_cast<int64_t>(std::clamp<Int128>(product, -kProductMax, kProductMax));
+  constexpr int64_t kHighWordLimit = kProductMax >> (64 - kUnitFractionBits);
+  const Int128 product = Int128{value} * factor + kUnitOne / 2;
+  if (const auto high_word = static_cast<int64_t>(product >> 64);
+      high_word < -kHighWordLimit || high_word >= kHighWordLimit) [[unlikely]] {
+    return high_word < 0 ? -kProductMax : kProductMax;
+  }
+  return static_cast<int64_t>(product >> kUnitFractionBits);
 }
 
 int64_t project_twist(const std::array<Fixed, 3>& jacobian, const std::array<int64_t, 3>& twist) {
@@ -54,7 +61,9 @@ int64_t compute_matrix_entry(const DirectRow& row, const DirectRow& other) {
 }
 
 int64_t invert_pivot(int64_t pivot) {
-  return (int64_t{kUnitOne} * kUnitOne) / std::max<int64_t>(pivot, kPivotMin);
+  // An unsigned division is faster on older x86 processors.
+  return static_cast<int64_t>((uint64_t{kUnitOne} * kUnitOne) /
+                              static_cast<uint64_t>(std::max(pivot, kPivotMin)));
 }
 
 }  // namespace
@@ -81,7 +90,7 @@ void update_friction_bounds(std::span<DirectRow> rows, size_t index) {
 
 DirectSolver::DirectSolver() {
   free_indices_.reserve(kRowCountMax);
-  elements_.reserve(size_t{32} * kRowCountMax);
+  elements_.resize(size_t{32} * kRowCountMax);
 }
 
 void DirectSolver::set_velocity(BodyIndex index, const Twist& velocity) {
@@ -106,8 +115,10 @@ void DirectSolver::apply_impulse(const DirectRow& row, Precise impulse) {
   for (const int side : {0, 1}) {
     for (int axis = 0; axis < 3 && row.is_dynamic[side]; ++axis) {
       Precise& velocity = velocities_[row.body_indices[side]][axis];
-      velocity = std::clamp(velocity + multiply_wide(impulse, row.responses[side][axis]),
-                            -kVelocityMax, kVelocityMax);
+      velocity += multiply_wide(impulse, row.responses[side][axis]);
+      if (velocity < -kVelocityMax || velocity > kVelocityMax) [[unlikely]] {
+        velocity = velocity < 0 ? -kVelocityMax : kVelocityMax;
+      }
     }
   }
 }
@@ -150,42 +161,70 @@ Precise DirectSolver::sweep_rows(std::span<DirectRow> rows) {
 
 void DirectSolver::eliminate_row(std::span<const DirectRow> rows, uint32_t index) {
   const DirectRow& row = rows[index];
-  BitSet<kRowCountMax> columns;
-  for (const BodyIndex body_index : row.body_indices) {
-    for (uint32_t entry = first_entries_[body_index]; entry != kNoIndex;
+  // The bits of the columns within 32 of the diagonal stay in a register.
+  const uint32_t band_begin = index - std::min(index, 32U);
+  uint64_t band_bits = 0;
+  const auto insert_column = [&](uint32_t column) {
+    if (column - band_begin < 64) [[likely]] {
+      band_bits |= uint64_t{1} << (column - band_begin);
+    } else {
+      distant_columns_.insert(column);
+    }
+  };
+  int64_t cost = 0;
+  for (const int side : {0, 1}) {
+    for (uint32_t entry = first_entries_[row.body_indices[side]]; entry != kNoIndex;
          entry = next_entries_[entry]) {
-      if (const uint32_t column = entry / 2; !columns.contains(column)) {
-        columns.insert(column);
-        dense_row_[column] = compute_matrix_entry(row, rows[column]);
-        budget_ -= kElementCost;
+      const DirectRow& other = rows[entry / 2];
+      const uint32_t other_side = entry % 2;
+      int64_t sum = project_twist(row.jacobians[side], other.responses[other_side]);
+      if (row.is_dynamic[1 - side] &&
+          row.body_indices[1 - side] == other.body_indices[1 - other_side]) {
+        if (side == 1) {
+          continue;
+        }
+        sum += project_twist(row.jacobians[1], other.responses[1 - other_side]);
       }
+      insert_column(entry / 2);
+      dense_row_[entry / 2] =
+          row.velocity_weight == kUnitOne ? sum : multiply_wide(sum, row.velocity_weight);
+      cost += kElementCost;
     }
   }
   dense_row_[index] += row.compliance;
+  grow_to(elements_, element_count_ + rows.size());
+  Element* const elements = elements_.data();
+  uint32_t element_count = element_count_;
   FactorRow& factors = factor_rows_[index];
-  factors.lower_begin = static_cast<uint32_t>(elements_.size());
-  while (!columns.is_empty()) {
-    const uint32_t column = columns.get_first();
-    columns.erase(column);
+  factors.lower_begin = element_count;
+  while (band_bits != 0 || !distant_columns_.is_empty()) {
+    uint32_t column = band_bits != 0 ? band_begin + std::countr_zero(band_bits) : kRowCountMax;
+    if (!distant_columns_.is_empty() && distant_columns_.get_first() < column) [[unlikely]] {
+      column = distant_columns_.get_first();
+      distant_columns_.erase(column);
+    } else {
+      band_bits &= band_bits - 1;
+    }
     int64_t value = std::exchange(dense_row_[column], 0);
     if (column == index) {
       factors.inverse_pivot = invert_pivot(value);
-      factors.upper_begin = static_cast<uint32_t>(elements_.size());
+      factors.upper_begin = element_count;
       continue;
     }
     if (column < index) {
-      const FactorRow& pivot = factor_rows_[column];
+      const FactorRow pivot = factor_rows_[column];
       value = multiply_saturating(value, pivot.inverse_pivot);
       for (uint32_t position = pivot.upper_begin; position < pivot.upper_end; ++position) {
-        const Element& element = elements_[position];
-        columns.insert(element.column);
+        const Element element = elements[position];
+        insert_column(element.column);
         dense_row_[element.column] -= multiply_saturating(element.value, value);
       }
-      budget_ -= pivot.upper_end - pivot.upper_begin;
+      cost += pivot.upper_end - pivot.upper_begin;
     }
-    elements_.push_back({value, column});
+    elements[element_count++] = {value, column};
   }
-  factors.upper_end = static_cast<uint32_t>(elements_.size());
+  factors.upper_end = element_count_ = element_count;
+  budget_ -= cost;
 }
 
 void DirectSolver::factor_matrix(std::span<const DirectRow> rows) {
@@ -197,7 +236,7 @@ void DirectSolver::factor_matrix(std::span<const DirectRow> rows) {
       }
     }
   }
-  elements_.clear();
+  element_count_ = 0;
   const int64_t budget_min =
       std::max<int64_t>(budget_ - kFactorCostPerRowMax * std::ssize(rows), 0);
   for (const uint32_t index : free_indices_) {
@@ -230,7 +269,7 @@ bool DirectSolver::solve_free_rows(std::span<DirectRow> rows) {
   if (budget_ <= 0) {
     return true;
   }
-  budget_ -= kRowCost * std::ssize(indices) + std::ssize(elements_);
+  budget_ -= kRowCost * std::ssize(indices) + element_count_;
   std::array<Precise, kRowCountMax> changes;
   const auto substitute = [&](Precise value, uint32_t begin, uint32_t end) {
     for (const Element& element : std::span(elements_).subspan(begin, end - begin)) {

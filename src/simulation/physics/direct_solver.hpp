@@ -114,8 +114,11 @@ class DirectSolver {
   std::vector<uint16_t> free_indices_;
   std::array<FactorRow, kRowCountMax> factor_rows_{};
   std::vector<Element> elements_;
+  uint32_t element_count_ = 0;
   /// The row that eliminate_row() works on. All zero between calls.
   std::array<int64_t, kRowCountMax> dense_row_{};
+  /// The columns of `dense_row_` that are far from the diagonal. Empty between calls.
+  BitSet<kRowCountMax> distant_columns_;
   int64_t budget_ = 0;
 };
 

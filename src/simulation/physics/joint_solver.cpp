@@ -1,5 +1,8 @@
 #include "simulation/physics/joint_solver.hpp"
 
+#include <cstring>
+
+#include "simulation/physics/joints.hpp"
 #include "simulation/physics/simd_targets.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -24,7 +27,10 @@ std::span<JointBatch> get_batches(Workspace& workspace) {
 template <typename Getter>
 HWY_INLINE IntVector gather_field(const JointBatch& batch, const Getter& get_field) {
   int32_t values[kLaneCount];
-  for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+  // Unused lanes repeat the last joint.
+  const Joint* const last_joint = batch.joints[kLaneCount - 1];
+  std::fill_n(values, kLaneCount, static_cast<int32_t>(get_field(*last_joint)));
+  for (uint32_t lane = 0; lane + 1 < kLaneCount && batch.joints[lane] != last_joint; ++lane) {
     values[lane] = static_cast<int32_t>(get_field(*batch.joints[lane]));
   }
   return load_lanes(values);
@@ -82,7 +88,9 @@ void load_constants(JointBatch& batch, const State& state) {
   if (batch.layout.type == JointType::kDistance) {
     batch.is_spring = TICKARENA_GATHER(joint.definition.type == JointType::kSpring);
     batch.stability_margin = TICKARENA_GATHER(compute_stability_margin(state, joint) * kFixedOne);
-    batch.length = TICKARENA_GATHER(joint.definition.length);
+    batch.length = get_rules(state.version).has_mean_joint_length
+                       ? TICKARENA_GATHER(compute_held_length(state, joint))
+                       : TICKARENA_GATHER(joint.definition.length);
   } else {
     batch.angular_length = TICKARENA_GATHER(joint.constants.angular_length);
     batch.reference_angle = TICKARENA_GATHER(joint.reference_angle);
@@ -251,11 +259,18 @@ void solve_joint_batches(Workspace& workspace, SolverPass pass) {
   }
 }
 
-JointRows export_joint_lane(Workspace& workspace, uint32_t joint_index) {
+void export_joint_lane(Workspace& workspace, uint32_t joint_index, JointRows& joint) {
   const JointBatch& batch = get_batches(workspace)[workspace.joint_lanes[joint_index] / kLaneCount];
   const uint32_t lane = workspace.joint_lanes[joint_index] % kLaneCount;
-  const auto read = [lane](const IntVector& vector) HWY_ATTR { return get_lane(vector, lane); };
-  JointRows joint{.count = batch.row_count};
+  // get_lane() would first copy the whole vector.
+  const auto read = [lane](const IntVector& vector) {
+    static_assert(sizeof(vector) == kLaneCount * sizeof(int32_t));
+    int32_t value = 0;
+    std::memcpy(&value, reinterpret_cast<const std::byte*>(&vector) + lane * sizeof(value),
+                sizeof(value));
+    return value;
+  };
+  joint.count = batch.row_count;
   for (uint32_t index = 0; index < batch.row_count; ++index) {
     const JointRow& row = batch.rows[index];
     SourceRow& source = joint.rows[index] = {
@@ -288,7 +303,6 @@ JointRows export_joint_lane(Workspace& workspace, uint32_t joint_index) {
       source.softness = source.is_implicit ? constants.midpoint_softness : constants.exact_softness;
     }
   }
-  return joint;
 }
 
 void import_joint_lane(Workspace& workspace, uint32_t joint_index, uint32_t row_index,
@@ -361,8 +375,14 @@ void solve_joints(Workspace& workspace, SolverPass pass) {
   TICKARENA_DISPATCH_JOINTS(solve_joint_batches)(workspace, pass);
 }
 
+void export_joint_rows(Workspace& workspace, uint32_t joint_index, JointRows& rows) {
+  TICKARENA_DISPATCH_JOINTS(export_joint_lane)(workspace, joint_index, rows);
+}
+
 JointRows export_joint_rows(Workspace& workspace, uint32_t joint_index) {
-  return TICKARENA_DISPATCH_JOINTS(export_joint_lane)(workspace, joint_index);
+  JointRows rows;
+  export_joint_rows(workspace, joint_index, rows);
+  return rows;
 }
 
 void set_joint_impulse(Workspace& workspace, uint32_t joint_index, uint32_t row_index,

@@ -36,6 +36,8 @@ struct JointRows {
 
 /// Returns the present rows of an awake joint, in the order of Joint::impulses.
 [[nodiscard]] JointRows export_joint_rows(Workspace& workspace, uint32_t joint_index);
+/// The same without initializing the unused elements of `rows`, which a loop can reuse.
+void export_joint_rows(Workspace& workspace, uint32_t joint_index, JointRows& rows);
 /// Replaces the accumulated impulse of one of those rows, without changing a velocity.
 void set_joint_impulse(Workspace& workspace, uint32_t joint_index, uint32_t row_index,
                        Fixed impulse);

@@ -167,6 +167,32 @@ void unlink_joint(State& state, uint32_t joint_index, int side) {
 
 }  // namespace
 
+Fixed compute_held_length(const State& state, const Joint& joint) {
+  const JointDefinition& definition = joint.definition;
+  const auto [index_a, index_b] = joint.body_indices;
+  const BodyIndex index =
+      state.properties[index_a].joint_count < state.properties[index_b].joint_count ? index_a
+                                                                                    : index_b;
+  if (state.properties[index].joint_count == 1 || definition.type != JointType::kDistance) {
+    return definition.length;
+  }
+  int64_t length_sum = 0;
+  int64_t joint_count = 0;
+  for_each_joint(state, index, [&](uint32_t joint_index) {
+    const Joint& other = state.joints[joint_index];
+    const int side = other.body_indices[0] == joint.body_indices[0] ? 0 : 1;
+    const std::array anchors{other.definition.anchor_a, other.definition.anchor_b};
+    if (other.body_indices[side] == joint.body_indices[0] &&
+        other.body_indices[1 - side] == joint.body_indices[1] &&
+        other.definition.type == JointType::kDistance && anchors[side] == definition.anchor_a &&
+        anchors[1 - side] == definition.anchor_b) {
+      length_sum += other.definition.length;
+      ++joint_count;
+    }
+  });
+  return joint_count == 1 ? definition.length : narrow(length_sum / joint_count);
+}
+
 bool is_collision_disabled(const State& state, BodyIndex first_index, BodyIndex second_index) {
   if (state.properties[first_index].joint_count > state.properties[second_index].joint_count) {
     std::swap(first_index, second_index);

@@ -258,14 +258,15 @@ class MechanismIntegrator {
   /// Sets MechanismRow::next from the present transforms; see rebuild_joint().
   void reload_joint_rows(int32_t remaining_time) {
     JointBatchSet rebuilt_batches;
+    JointRows joint;
     for (auto row = view_.rows.begin(); row != view_.rows.end();) {
       if (row->is_contact()) {
         ++row;
         continue;
       }
       rebuild_joint(row->constraint_index, remaining_time, rebuilt_batches);
-      for (const JointRows joint = export_joint_rows(workspace_, row->constraint_index);
-           const SourceRow& source : joint.get_rows()) {
+      export_joint_rows(workspace_, row->constraint_index, joint);
+      for (const SourceRow& source : joint.get_rows()) {
         (row++)->next = source;
         budget_ -= kGeometryCost;
       }

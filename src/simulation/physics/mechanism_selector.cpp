@@ -77,12 +77,6 @@ bool is_aligned_with_gravity(const State& state, ContactGraph::Contact contact,
   return low < high / 16;
 }
 
-Fixed get_least_separation(ContactGraph::Contact contact, const Manifold& manifold) {
-  return get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1
-             ? manifold.first_point.separation
-             : std::min(manifold.first_point.separation, manifold.second_point.separation);
-}
-
 /// Returns true for a closed contact, unless it rests a body on one that is not dynamic.
 bool is_coupling(const State& state, ContactGraph::Contact contact, const PairMaterial& material,
                  const Manifold& manifold) {
@@ -91,14 +85,6 @@ bool is_coupling(const State& state, ContactGraph::Contact contact, const PairMa
   }
   const Vector2 gravity = rotate_inverse(state.settings.gravity, manifold.frame.normal);
   return material.immovable_mask == 0 || std::abs(gravity.x) <= std::abs(gravity.y);
-}
-
-/// Returns the speed at which the centers approach along the normal.
-Fixed compute_approach_speed(const State& state, ContactGraph::Contact contact,
-                             const Manifold& manifold) {
-  return project(
-      state.bodies[contact.index_a].motion.velocity - state.bodies[contact.index_b].motion.velocity,
-      manifold.frame.normal);
 }
 
 /// Returns true if an impact at `speed` can displace a body of `contact` by more than its inner
@@ -199,10 +185,22 @@ bool is_kernel_sufficient(const State& state, const Joint& joint) {
   constexpr Fixed kImpulseMax = to_fixed(1);
   const JointDefinition& definition = joint.definition;
   const int32_t share_a = joint.constants.share_a;
-  if (!is_damped_floor(state) || definition.type != JointType::kDistance ||
-      definition.anchor_a != Vector2{} || definition.anchor_b != Vector2{} ||
-      std::min(share_a, kUnitOne - share_a) < kDampedShareMin ||
+  if (!is_damped_floor(state) || std::min(share_a, kUnitOne - share_a) < kDampedShareMin ||
       std::abs(joint.impulses[0]) > kImpulseMax) {
+    return false;
+  }
+  if (definition.type == JointType::kRevolute && get_rules(state.version).has_kernel_hinges) {
+    const auto is_turning_slowly = [&](BodyIndex index) {
+      const int64_t spin = state.bodies[index].motion.spin;
+      const int64_t spin_max = kTurnRateMax * state.bounds[index].traits.gyration_radius;
+      return spin * spin <= spin_max * spin_max / kFixedOne * state.settings.linear_damping;
+    };
+    return !definition.has_limits && definition.motor_force_max == 0 &&
+           std::abs(joint.impulses[1]) <= kImpulseMax &&
+           std::ranges::all_of(joint.body_indices, is_turning_slowly);
+  }
+  if (definition.type != JointType::kDistance || definition.anchor_a != Vector2{} ||
+      definition.anchor_b != Vector2{}) {
     return false;
   }
   const Vector2 velocity = state.bodies[joint.body_indices[1]].motion.velocity -
@@ -357,6 +355,20 @@ void MechanismSelector::classify_islands(const State& state, Workspace& workspac
   if (!rules.has_island_table) {
     workspace.island_table.select_all(state, workspace.graph);
   }
+  for (const uint32_t index : workspace.island_table.get_struck_contacts()) {
+    const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
+    for (const BodyIndex body_index : {contact.index_a, contact.index_b}) {
+      if (state.bounds[body_index].traits.dynamic_mask != 0) {
+        small_island_bodies_.insert(body_index);
+      }
+    }
+    small_island_contacts_.push_back(index);
+  }
+  std::ranges::sort(small_island_contacts_);
+  if (workspace.island_table.get_precise_bodies().empty()) {
+    roots_.clear();
+    return;
+  }
   measure_islands(state, workspace);
   for (const BodyIndex index : workspace.island_table.get_precise_bodies()) {
     const uint32_t root = workspace.partition.find_root(index);
@@ -380,6 +392,9 @@ void MechanismSelector::classify_islands(const State& state, Workspace& workspac
     if (is_in_small_island(contacts[index])) {
       small_island_contacts_.push_back(index);
     }
+  }
+  if (!workspace.island_table.get_struck_contacts().empty()) {
+    std::ranges::sort(small_island_contacts_);
   }
 }
 

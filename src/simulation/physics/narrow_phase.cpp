@@ -617,9 +617,9 @@ void refine_contacts(const State& state, Workspace& workspace) {
     const auto manifolds = workspace.graph.get_manifolds().first(state.contact_count);
     workspace.start_manifolds.assign(manifolds.begin(), manifolds.end());
     HWY_DYNAMIC_DISPATCH(refine_manifolds)(state, workspace.mechanism_selector, workspace.graph);
-    for (const uint32_t index : workspace.mechanism_selector.get_small_island_contacts()) {
-      mark_open_contact(state, workspace.graph, index);
-    }
+  }
+  for (const uint32_t index : workspace.mechanism_selector.get_small_island_contacts()) {
+    mark_open_contact(state, workspace.graph, index);
   }
 }
 

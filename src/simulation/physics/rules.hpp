@@ -55,6 +55,13 @@ struct Rules {
   bool has_island_table;
   /// The budgets for factorization and contact iterations apply per island instead of per arena.
   bool has_island_budgets;
+  /// On a damped floor, IslandProjector corrects the islands in which the kernels leave an error,
+  /// and ImpactSolver solves an impact on a group at rest.
+  bool has_island_projection;
+  /// Distance joints between the same two anchors all hold their mean length.
+  bool has_mean_joint_length;
+  /// is_kernel_sufficient() applies its bounds on load and turn rate to free hinges too.
+  bool has_kernel_hinges;
 };
 
 constexpr Rules get_rules(EngineVersion version) {
@@ -77,7 +84,10 @@ constexpr Rules get_rules(EngineVersion version) {
           .has_contact_iterations = version >= 3,
           .has_motion_clamp = version >= 4,
           .has_island_table = version >= 4,
-          .has_island_budgets = false};
+          .has_island_budgets = false,
+          .has_island_projection = version >= 4,
+          .has_mean_joint_length = version >= 4,
+          .has_kernel_hinges = version >= 4};
 }
 
 }  // namespace tickarena::physics

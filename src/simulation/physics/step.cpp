@@ -1,3 +1,4 @@
+#include "simulation/physics/accuracy.hpp"
 #include "simulation/physics/contact_solver.hpp"
 #include "simulation/physics/departures.hpp"
 #include "simulation/physics/engine.hpp"
@@ -44,6 +45,7 @@ void build_contact_graph(State& state, Workspace& workspace) {
   if (get_rules(state.version).has_motion_clamp) {
     workspace.motion_clamp.record_overlaps(graph);
   }
+  workspace.island_table.find_impacts(state, workspace);
   workspace.mechanism_selector.classify_islands(state, workspace);
   sweep_contacts(state, workspace);
   workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
@@ -106,6 +108,7 @@ void solve_constraints(State& state, Workspace& workspace) {
   mechanisms.begin_step(state);
   mechanisms.prepare_mechanisms(state, workspace);
   workspace.joint_block_solver.select_joints(state, workspace);
+  workspace.island_projector.begin_step();
   prepare_contacts(state, workspace);
   workspace.has_impacts |= mechanisms.has_mechanisms() || workspace.energy_limiter.has_islands();
   workspace.contact_refresher.begin_step();
@@ -136,8 +139,11 @@ void solve_constraints(State& state, Workspace& workspace) {
       toggle_warm_start_tracking(state, workspace);
     }
   }
-  finish_contacts(state, workspace);
+  finish_contacts(state, workspace, /*is_final=*/true);
   mechanisms.store_impulses(state, workspace);
+  if (has_island_projection(state) && workspace.island_table.has_projectable_island()) {
+    workspace.island_projector.project_islands(state, workspace);
+  }
   finish_joints(workspace);
   finish_integration(state, workspace);
 }

@@ -148,10 +148,13 @@ void StiffnessSelector::select_local_factors(const State& state, const Workspace
   for (uint32_t index = 0; index < contacts.size(); ++index) {
     const IslandTable::Island island = workspace.island_table.get_island(index);
     Stiffness& stiffness = contacts_[index] = {};
-    if (has_joints && has_jointed_body(state, contacts[index])) {
+    const bool is_soft = is_damped && island.iteration_count != 0 &&
+                         island.contact_count <= IslandTable::kSmallContactCountMax;
+    if ((is_soft && island.iteration_count == 1) ||
+        (has_joints && has_jointed_body(state, contacts[index]))) {
       continue;
     }
-    if (is_damped && island.iteration_count != 0) {
+    if (is_soft) {
       stiffness.iteration_count = island.iteration_count;
     } else if ((island.flags & (IslandTable::kIsCoupled | IslandTable::kHasKinematicBody)) ==
                    IslandTable::kIsCoupled &&

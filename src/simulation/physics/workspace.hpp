@@ -11,6 +11,7 @@
 #include "simulation/physics/contact_refresher.hpp"
 #include "simulation/physics/energy_limiter.hpp"
 #include "simulation/physics/impact_solver.hpp"
+#include "simulation/physics/island_projector.hpp"
 #include "simulation/physics/island_table.hpp"
 #include "simulation/physics/joint_block_solver.hpp"
 #include "simulation/physics/joint_graph.hpp"
@@ -58,6 +59,7 @@ struct Workspace {
   /// bodies keep that pose until the last substep.
   std::vector<Pose> start_poses = std::vector<Pose>(kBodyCountMax);
   IslandTable island_table;
+  IslandProjector island_projector;
   ImpactSolver impact_solver;
   ContactRefresher contact_refresher;
   MechanismSelector mechanism_selector;
