@@ -12,20 +12,12 @@ inline bool is_damped_floor(const State& state) {
 
 /// Returns true if IslandProjector measures and corrects the results of the kernels.
 inline bool has_island_projection(const State& state) {
-  return get_rules(state.version).has_island_projection && is_damped_floor(state);
-}
-
-/// Returns true if every impact of the world is worth solving exactly. Under
-/// Rules::has_mechanism_solver, MechanismSelector decides that for each island instead.
-inline bool is_small_experiment(const State& state) {
-  const Rules rules = get_rules(state.version);
-  return !rules.has_mechanism_solver && !rules.has_island_table &&
-         state.settings.linear_damping == 0 && state.contact_count <= 32;
+  return is_damped_floor(state);
 }
 
 /// Returns true if grazing contacts, and seams between loose bodies, are worth examining.
 inline bool has_precise_grazing(const State& state) {
-  return get_rules(state.version).has_mechanism_solver && !is_damped_floor(state);
+  return !is_damped_floor(state);
 }
 
 }  // namespace tickarena::physics

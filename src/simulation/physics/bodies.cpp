@@ -114,14 +114,6 @@ void reserve_body_arrays(State& state, uint32_t count) {
   state.tree.reserve(capacity);
 }
 
-Fixed compute_spin_max(const State& state, BodyIndex index, Fixed outer_radius) {
-  const int64_t radius = state.bounds[index].traits.gyration_radius;
-  const int64_t rim_limit = radius * kSpeedMax / outer_radius;
-  return narrow(get_rules(state.version).has_fast_spin
-                    ? rim_limit
-                    : std::min(rim_limit, (radius * kAngularSpeedMax) >> kFixedFractionBits));
-}
-
 /// Makes the next step delete the pairs of body `index`.
 void vacate_index(State& state, BodyIndex index) {
   state.soft_bodies.erase(index);
@@ -172,15 +164,8 @@ void initialize_body(State& state, BodyId id, BodyIndex index, const BodyDefinit
     body.extent.spin_leverage =
         narrow((int64_t{geometry.outer_radius} << kFixedFractionBits) / radius);
     traits.gyration_radius = geometry.gyration_radius;
-    traits.spin_max = compute_spin_max(state, index, geometry.outer_radius);
+    traits.spin_max = narrow(radius * kSpeedMax / geometry.outer_radius);
     body.motion.spin = to_spin(state, index, definition.angular_velocity);
-  }
-}
-
-void upgrade_body(State& state, BodyIndex index, const Shape& centered_shape) {
-  if (state.properties[index].type != BodyType::kStatic) {
-    state.bounds[index].traits.spin_max =
-        compute_spin_max(state, index, measure_shape(centered_shape).outer_radius);
   }
 }
 
@@ -238,12 +223,6 @@ int32_t compute_share(const BodyProperties& a, const BodyProperties& b) {
       std::max(0, static_cast<int>(std::bit_width(static_cast<uint64_t>(total_mass))) - 32);
   return static_cast<int32_t>(std::clamp<int64_t>(
       ((b.mass >> shift) << kUnitFractionBits) / (total_mass >> shift), 1, kUnitOne - 1));
-}
-
-int64_t compute_velocity_change(const BodyProperties& properties, Force force) {
-  constexpr int kShift = kMassFractionBits + kFixedFractionBits - kForceFractionBits;
-  const int64_t doubled = (int64_t{force} << kShift) / (properties.mass * (kSubstepsPerSecond / 2));
-  return (doubled + (force < 0 ? -1 : 1)) / 2;
 }
 
 Precise compute_precise_velocity_change(const BodyProperties& properties, int64_t force) {

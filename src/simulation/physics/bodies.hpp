@@ -40,13 +40,9 @@ void displace_body(const Pose& start, const Twist& displacement, Body& body);
 /// Returns body A's Q1.30 share of a change in the relative velocity; one body must be dynamic.
 [[nodiscard]] int32_t compute_share(const BodyProperties& a, const BodyProperties& b);
 
-/// Returns the change in a dynamic body's velocity that `force` causes in one substep.
-[[nodiscard]] int64_t compute_velocity_change(const BodyProperties& properties, Force force);
-/// The same without rounding, for a sum of forces. Saturates at 2^16 m/s.
+/// Returns the change in a dynamic body's velocity that `force` causes in one substep. Saturates at
+/// 2^16 m/s.
 [[nodiscard]] Precise compute_precise_velocity_change(const BodyProperties& properties,
                                                       int64_t force);
-
-/// Recomputes what depends on State::version in an existing body.
-void upgrade_body(State& state, BodyIndex index, const Shape& centered_shape);
 
 }  // namespace tickarena::physics

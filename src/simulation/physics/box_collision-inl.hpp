@@ -51,11 +51,11 @@ HWY_INLINE ShapeBatch load_shapes(const Body* bodies, const uint16_t* indices) {
           extent.w};
 }
 
-/// Returns the margin by which an edge of body B must be better to become the reference edge. With
-/// `prefers_static_edge`, a floor's normal does not tilt with the body that slides on it.
-HWY_INLINE IntVector get_flip_margin(const ShapeBatch& b, bool prefers_static_edge) {
-  return select(is_equal(b.inverse_gyration_radius, 0),
-                prefers_static_edge ? -kReferenceEdgeTolerance : kReferenceEdgeTolerance,
+/// Returns the margin by which an edge of body B must be better to become the reference edge. A
+/// static edge is preferred, so that a floor's normal does not tilt with the body that slides on
+/// it.
+HWY_INLINE IntVector get_flip_margin(const ShapeBatch& b) {
+  return select(is_equal(b.inverse_gyration_radius, 0), -kReferenceEdgeTolerance,
                 kReferenceEdgeTolerance);
 }
 

@@ -82,9 +82,7 @@ void write_body_variables(ByteWriter& writer, const State& state, BodyIndex inde
                static_cast<int16_t>(box.max_y), state.properties[index].next_in_island,
                static_cast<uint8_t>((state.unpaired_bodies.contains(index) ? kUnpairedFlag : 0) |
                                     (state.soft_bodies.contains(index) ? kSoftFlag : 0)));
-  if (get_rules(state.version).has_exact_rest) {
-    write_fields(writer, activity.strict_rest_step_count, activity.negligible_speed);
-  }
+  write_fields(writer, activity.strict_rest_step_count, activity.negligible_speed);
 }
 
 bool is_interval_near(int32_t minimum, int32_t maximum, Fixed position) {
@@ -107,12 +105,10 @@ Result<void> read_body_variables(ByteReader& reader, State& state, BodyIndex ind
   if ((flags & kUnpairedFlag) != 0) {
     state.unpaired_bodies.insert(index);
   }
-  if ((flags & kSoftFlag) != 0 && get_rules(state.version).has_contact_iterations) {
+  if ((flags & kSoftFlag) != 0) {
     state.soft_bodies.insert(index);
   }
-  if (get_rules(state.version).has_exact_rest) {
-    read_fields(reader, activity.strict_rest_step_count, activity.negligible_speed);
-  }
+  read_fields(reader, activity.strict_rest_step_count, activity.negligible_speed);
   TICKARENA_RETURN_IF_ERROR(
       require(is_bounded(body.motion.spin, state.bounds[index].traits.spin_max) &&
                   is_bounded(activity.velocity_change.x, kSubstepVelocityChangeMax) &&

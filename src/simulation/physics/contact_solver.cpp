@@ -32,8 +32,6 @@ constexpr int32_t kFlatImpactGapMax = to_q<kImpulseFractionBits>(0.001 * kSubste
 constexpr int32_t kSimultaneousGapMax = to_q<kImpulseFractionBits>(0.0001 * kSubstepsPerSecond);
 /// For IslandProjector, a point with a smaller gap is closed.
 constexpr int32_t kClosedSeparationMax = to_q<kImpulseFractionBits>(0.00005 * kSubstepsPerSecond);
-/// Each pass carries an impact at least one body further along a row of touching bodies.
-constexpr int kBouncePassCountMax = 5;
 
 /// Returns the speed above which every impact bounces: three steps of gravity, or 0.05 m/s.
 int32_t compute_bounce_speed(const Settings& settings) {
@@ -293,7 +291,7 @@ struct BatchPreparer {
         std::ranges::any_of(sources.contact_indices, [&](uint32_t index) {
           return selector.is_in_small_island(workspace.graph.get_contacts()[index]);
         });
-    workspace.has_restitution |= get_lane_bits(batch.restitution > 0) != 0;
+    workspace.has_impacts |= get_lane_bits(batch.restitution > 0) != 0;
   }
 };
 
@@ -315,13 +313,11 @@ struct BatchWarmStarter {
 
 /// Returns the impulse that `point` needs if the other point's impulse does not change.
 template <SolverPass kPass>
-HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVector velocity,
-                                            IntVector stiffening_mask) {
+HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVector velocity) {
   // A gap may close within this substep. An overlap acts as a stiff, overdamped spring.
   IntVector bias = clamp(point.separation, 0, kGapSpeedMax);
   if constexpr (kPass == SolverPass::kPush) {
-    bias = bias + clamp(shift_right<4>(point.separation) +
-                            (shift_right<6>(point.separation) & stiffening_mask),
+    bias = bias + clamp(shift_right<4>(point.separation) + shift_right<6>(point.separation),
                         -kPushSpeedMax, 0);
   }
   return point.impulse - scale(velocity + bias, point.mass);
@@ -345,12 +341,11 @@ HWY_INLINE IntVector limit_impulse(const PointConstraint& point, IntVector neede
 /// iterated against each other, because solving each once makes a flat impact spin the bodies.
 template <SolverPass kPass, int kPointCount>
 HWY_INLINE void solve_normals(ContactBatch<kPointCount>& batch,
-                              const IntVector (&velocities)[kPointCount], IntVector stiffening_mask,
-                              Mask is_active, IntVector (&changes)[kPointCount]) {
+                              const IntVector (&velocities)[kPointCount], Mask is_active,
+                              IntVector (&changes)[kPointCount]) {
   IntVector needed_impulses[kPointCount];
   for (int index = 0; index < kPointCount; ++index) {
-    needed_impulses[index] =
-        compute_needed_impulse<kPass>(batch.points[index], velocities[index], stiffening_mask);
+    needed_impulses[index] = compute_needed_impulse<kPass>(batch.points[index], velocities[index]);
   }
   const auto& first = batch.points[0];
   changes[0] = limit_impulse<kPass>(first, needed_impulses[0], batch) - first.impulse;
@@ -415,9 +410,9 @@ HWY_INLINE bool is_idle(const ContactBatch<kPointCount>& batch,
   return get_lane_bits(signs < 0) == 0;
 }
 
-/// With `kDefersImpacts`, shapes that are apart exert no impulse: the next substep's impact needs
+/// In the relaxation, shapes that are apart exert no impulse: the next substep's impact needs
 /// the full speed.
-template <SolverPass kPass, bool kDefersImpacts = false>
+template <SolverPass kPass>
 struct BatchSolver {
   template <int kPointCount>
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
@@ -434,7 +429,7 @@ struct BatchSolver {
     for (int index = 0; index < kPointCount; ++index) {
       const PointConstraint& point = batch.points[index];
       velocities[index] = add_spin(linear, twists, point.arms);
-      if constexpr (kDefersImpacts) {
+      if constexpr (kPass == SolverPass::kRelax) {
         const Mask is_deferred = mask_and(point.separation > 0, is_equal(point.impulse, 0));
         velocities[index] = select(is_deferred, 0, velocities[index]);
       }
@@ -444,7 +439,7 @@ struct BatchSolver {
     }
     IntVector changes[kPointCount];
     const Mask is_active = batch.iteration_count > iteration;
-    solve_normals<kPass>(batch, velocities, stiffening_mask, is_active, changes);
+    solve_normals<kPass>(batch, velocities, is_active, changes);
     const IntVector tangent_impulse =
         select(is_active,
                solve_friction(batch, twists, changes, sum_normal_impulses(batch),
@@ -457,60 +452,6 @@ struct BatchSolver {
   /// compute_dither() in Q11.20.
   WideVector dither;
   int32_t iteration = 0;
-  /// All bits are set under Rules::has_stiff_contacts.
-  int32_t stiffening_mask = 0;
-};
-
-struct BouncePass {
-  SolverBody* bodies;
-  /// In the format of a constraint's velocity.
-  int32_t speed_min;
-  bool has_bounced = false;
-};
-
-/// Resolves each impact that would happen within the next substep as a collision of two free
-/// bodies.
-struct BatchBouncer {
-  template <int kPointCount>
-  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
-                             BouncePass& pass) const {
-    if (get_lane_bits(batch.restitution > 0) == 0) {
-      return;
-    }
-    update_separations(batch, pass.bodies);
-    const TwistPair twists = load_twists(batch, pass.bodies, &SolverBody::velocity);
-    const WideVector linear = project_linear(twists, batch.normal);
-    IntVector needed_impulses[kPointCount];
-    IntVector impulse_limits[kPointCount];
-    IntVector impulses[kPointCount];
-    for (int index = 0; index < kPointCount; ++index) {
-      const PointConstraint& point = batch.points[index];
-      const IntVector speed = -add_spin(linear, twists, point.arms);
-      const Mask is_hit =
-          mask_and(speed > max(point.separation, pass.speed_min), batch.restitution > 0);
-      needed_impulses[index] = scale(
-          round_shift<kFixedFractionBits>(speed * (batch.restitution + kFixedOne)), point.mass);
-      impulse_limits[index] = select(is_hit, kContactImpulseMax, 0);
-      impulses[index] = clamp(needed_impulses[index], 0, impulse_limits[index]);
-    }
-    if (get_lane_bits((impulse_limits[0] | impulse_limits[kPointCount - 1]) > 0) == 0) {
-      return;
-    }
-    pass.has_bounced = true;
-    if constexpr (kPointCount == 2) {
-      for (const int index : {1, 0, 1, 0, 1, 0, 1}) {
-        impulses[index] =
-            clamp(needed_impulses[index] -
-                      apply_coupling(impulses[1 - index], batch.point_couplings[index]),
-                  0, impulse_limits[index]);
-      }
-    }
-    const IntVector normal_impulse =
-        impulses[0] + (kPointCount == 2 ? impulses[kPointCount - 1] : 0);
-    apply_impulses(batch, twists, impulses,
-                   solve_friction(batch, twists, impulses, normal_impulse, 0, IntVector(0) * 0),
-                   pass.bodies);
-  }
 };
 
 template <int kPointCount>
@@ -725,9 +666,8 @@ void prepare_batches(const State& state, Workspace& workspace) {
     batch_count += (group.contact_indices.size() + kLaneCount - 1) / kLaneCount;
   }
   workspace.contact_batches.reserve_bytes(batch_count * sizeof(ContactBatch<2>));
-  workspace.has_restitution = false;
+  workspace.has_impacts = false;
   for_each_batch(workspace, BatchPreparer(), state, workspace);
-  workspace.has_impacts = workspace.has_restitution && get_rules(state.version).has_impact_solver;
 }
 
 void warm_start_batches(Workspace& workspace) {
@@ -742,29 +682,13 @@ void solve_batches(const State& state, Workspace& workspace, SolverPass pass) {
   const int32_t iteration_count = workspace.stiffness_selector.get_iteration_count_max();
   for (int32_t iteration = 0; iteration < iteration_count; ++iteration) {
     if (pass == SolverPass::kPush) {
-      for_each_batch(workspace,
-                     BatchSolver<SolverPass::kPush>{
-                         dither, iteration, get_rules(state.version).has_stiff_contacts ? -1 : 0},
-                     bodies);
-    } else if (workspace.has_impacts || get_rules(state.version).has_ordered_impacts ||
-               (pass == SolverPass::kFinalRelax && get_rules(state.version).has_swept_contacts)) {
-      for_each_batch(workspace, BatchSolver<SolverPass::kRelax, true>{dither, iteration}, bodies);
+      for_each_batch(workspace, BatchSolver<SolverPass::kPush>{dither, iteration}, bodies);
     } else {
       for_each_batch(workspace, BatchSolver<SolverPass::kRelax>{dither, iteration}, bodies);
     }
   }
   if (pass != SolverPass::kPush && has_island_projection(state)) {
     for_each_batch(workspace, BatchImpulseAccumulator());
-  }
-}
-
-void bounce_batches(const Settings& settings, Workspace& workspace) {
-  for (int count = 0; count < kBouncePassCountMax; ++count) {
-    BouncePass pass{workspace.solver_bodies.data(), compute_bounce_speed(settings)};
-    for_each_batch(workspace, BatchBouncer(), pass);
-    if (!pass.has_bounced) {
-      break;
-    }
   }
 }
 
@@ -819,7 +743,6 @@ namespace tickarena::physics {
 HWY_EXPORT(prepare_batches);
 HWY_EXPORT(warm_start_batches);
 HWY_EXPORT(solve_batches);
-HWY_EXPORT(bounce_batches);
 HWY_EXPORT(solve_impact_batches);
 HWY_EXPORT(release_batches);
 HWY_EXPORT(finish_batches);
@@ -834,10 +757,6 @@ void warm_start_contacts(Workspace& workspace) {
 
 void solve_contacts(const State& state, Workspace& workspace, SolverPass pass) {
   HWY_DYNAMIC_DISPATCH(solve_batches)(state, workspace, pass);
-}
-
-void bounce_contacts(const Settings& settings, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(bounce_batches)(settings, workspace);
 }
 
 bool solve_impacts(State& state, Workspace& workspace, int substep) {

@@ -6,7 +6,7 @@
 /// and then relaxes, which removes the velocity that the push-out added.
 namespace tickarena::physics {
 
-enum class SolverPass : uint8_t { kPush, kRelax, kFinalRelax };
+enum class SolverPass : uint8_t { kPush, kRelax };
 
 /// Builds the constraints of `workspace.graph`.
 void prepare_contacts(const State& state, Workspace& workspace);
@@ -19,10 +19,6 @@ void solve_contacts(const State& state, Workspace& workspace, SolverPass pass);
 /// Applies restitution to the impacts of this substep, whose warm start must be complete. Returns
 /// true if there was one.
 bool solve_impacts(State& state, Workspace& workspace, int substep);
-
-/// Without Rules::has_impact_solver: applies restitution to the impacts of the next substep that
-/// exceed a fixed speed, one contact at a time.
-void bounce_contacts(const Settings& settings, Workspace& workspace);
 
 /// Disables the contacts whose Manifold::Point::release_substep is `substep`.
 void release_contacts(Workspace& workspace, int substep);

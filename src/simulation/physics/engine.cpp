@@ -4,7 +4,6 @@
 #include "simulation/physics/memory.hpp"
 #include "simulation/physics/state.hpp"
 #include "simulation/physics/state_hash.hpp"
-#include "simulation/physics/stiffness_selector.hpp"
 
 namespace tickarena::physics {
 
@@ -27,14 +26,7 @@ EngineVersion Engine::get_version() const {
 
 void Engine::upgrade_to(EngineVersion version) {
   TICKARENA_ASSERT(version >= state_->version && validate_engine_version(version).has_value());
-  if (get_rules(version).has_contact_iterations &&
-      !get_rules(state_->version).has_contact_iterations) {
-    select_soft_bodies(*state_);
-  }
   state_->version = version;
-  for (const auto& entry : state_->body_ids.get_entries()) {
-    upgrade_body(*state_, entry.index, get_body_definition(entry.index).shape);
-  }
 }
 
 std::span<const BodyIndex> Engine::get_moved_bodies() const {
@@ -91,10 +83,7 @@ BodyState Engine::get_body_state(BodyIndex index) const {
   const Body& body = state_->bodies[index];
   const Fixed angular_velocity =
       multiply(body.motion.spin, body.extent.inverse_gyration_radius, kInverseRadiusFractionBits);
-  return {get_pose(index), body.motion.velocity,
-          get_rules(state_->version).has_fast_spin
-              ? angular_velocity
-              : clamp_magnitude(angular_velocity, kAngularSpeedMax),
+  return {get_pose(index), body.motion.velocity, angular_velocity,
           state_->awake_bodies.contains(index)};
 }
 

@@ -47,22 +47,7 @@ void Engine::apply_net_force(BodyIndex index, const NetForce& force) {
 }
 
 void Engine::apply_force(BodyIndex index, Vector2 force, Force torque) {
-  if (get_rules(state_->version).has_force_dither) {
-    apply_net_force(index, {force.x, force.y, torque});
-    return;
-  }
-  const BodyProperties& properties = state_->properties[index];
-  if (properties.type != BodyType::kDynamic || (force == Vector2{} && torque == 0)) {
-    return;
-  }
-  disturb_body(*state_, index);
-  Body& body = state_->bodies[index];
-  const int64_t spin_change =
-      int64_t{clamp_magnitude(compute_velocity_change(properties, torque), INT32_MAX)} *
-      body.extent.inverse_gyration_radius;
-  add_velocity_change(body.activity, compute_velocity_change(properties, force.x),
-                      compute_velocity_change(properties, force.y),
-                      shift_rounded(spin_change, kInverseRadiusFractionBits));
+  apply_net_force(index, {force.x, force.y, torque});
 }
 
 void Engine::apply_drive(BodyIndex index, Fixed left_speed, Fixed right_speed) {

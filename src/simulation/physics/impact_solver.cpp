@@ -34,7 +34,6 @@ constexpr int64_t kImpactTolerance = 8;
 constexpr Fixed kSupportDistanceMax = to_fixed(0.0005);
 constexpr Fixed kSupportSpeedMax = to_fixed(0.1);
 constexpr size_t kSupportCountMax = 32;
-constexpr size_t kImminentImpactCountMax = 1024;
 /// Bound on the impulse and on the velocity of a row.
 constexpr Fixed kImpactValueMax = to_fixed(500);
 constexpr int32_t kDirectCompliance = kUnitOne >> 14;
@@ -168,24 +167,9 @@ class ImpactIteration {
   bool has_converged_ = true;
 };
 
-/// The new velocities count for the whole substep, so this subtracts their part before the impact.
-void correct_displacements(const State& state, const Impact& impact, Workspace& workspace) {
-  constexpr int32_t kEarlierSubstepCount = kSubstepCount - 1;
-  for (const ConstraintRow& row : {impact.normals[0], impact.normals[1], impact.tangent}) {
-    for (int side = 0; side < 2 && row.impulse != 0; ++side) {
-      const BodyIndex index = row.body_indices[side];
-      add_response(row, side, -int64_t{row.impulse} * impact.delay / kFixedOne,
-                   kEarlierSubstepCount * kSpeedMax,
-                   kEarlierSubstepCount * state.bounds[index].traits.spin_max,
-                   workspace.solver_bodies[index].displacement);
-    }
-  }
-}
-
 /// Returns the row of `source` if it can resist an impact. A motor can resist with the impulse
 /// that it has for one step.
-std::optional<JointImpactRow> make_joint_row(const State& state, const Workspace& workspace,
-                                             const SourceRow& source) {
+std::optional<JointImpactRow> make_joint_row(const Workspace& workspace, const SourceRow& source) {
   JointImpactRow row{source.constraint, -DirectSolver::kImpulseMax, DirectSolver::kImpulseMax};
   row.constraint.impulse = 0;
   const Fixed velocity = row.constraint.target_velocity =
@@ -193,7 +177,7 @@ std::optional<JointImpactRow> make_joint_row(const State& state, const Workspace
   if (source.kind == RowKind::kRigid) {
     return row;
   }
-  if (!get_rules(state.version).has_ordered_impacts || source.impulse_max == 0) {
+  if (source.impulse_max == 0) {
     return std::nullopt;
   }
   if (source.kind == RowKind::kMotor) {
@@ -403,7 +387,7 @@ bool ImpactSolver::begin_scope(const State& state, const Workspace& workspace, I
                 : std::max(budget_, kImpactBudget / kReservedBudgetDivisor);
   total_budget_ += budget_;
   scope_ = scope;
-  is_exact_scope_ = scope == ImpactScope::kSmallIslands || is_small_experiment(state);
+  is_exact_scope_ = scope == ImpactScope::kSmallIslands;
   search_cost_ = state.contact_count / kContactsPerSolve;
   if (scope == ImpactScope::kAllIslands) {
     return was_exhausted || small_count != state.contact_count;
@@ -435,20 +419,14 @@ void ImpactSolver::add_impact(const State& state, Workspace& workspace, uint32_t
       delay = std::min(delay, compute_delay(state.settings, point));
     }
   }
-  if (get_rules(state.version).has_ordered_impacts) {
-    for (const ImpactPoint& point : points) {
-      if (point.speed != 0 && !points[0].is_closing && !points[1].is_closing) {
-        delay = narrow(std::min<int64_t>(
-            delay, std::clamp<int64_t>(int64_t{point.gap} * kFixedOne / point.speed, 0,
-                                       int64_t{2} * kFixedOne)));
-      }
+  for (const ImpactPoint& point : points) {
+    if (point.speed != 0 && !points[0].is_closing && !points[1].is_closing) {
+      delay = narrow(
+          std::min<int64_t>(delay, std::clamp<int64_t>(int64_t{point.gap} * kFixedOne / point.speed,
+                                                       0, int64_t{2} * kFixedOne)));
     }
-    imminent_impacts_.push_back({contact_index, points, delay});
-  } else if (delay != INT32_MAX) {
-    append_impact(state, workspace, contact_index, points, delay);
-  } else if (imminent_impacts_.size() < kImminentImpactCountMax) {
-    imminent_impacts_.push_back({contact_index, points});
   }
+  imminent_impacts_.push_back({contact_index, points, delay});
 }
 
 Fixed ImpactSolver::find_delay(BodyIndex index) const {
@@ -457,18 +435,6 @@ Fixed ImpactSolver::find_delay(BodyIndex index) const {
                                 return std::ranges::count(impact.tangent.body_indices, index) != 0;
                               })
       ->delay;
-}
-
-void ImpactSolver::collect_simultaneous_impacts(const State& state, Workspace& workspace) {
-  for (const auto& [contact_index, points, delay] : imminent_impacts_) {
-    const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
-    const BodyIndex index =
-        struck_bodies_.contains(contact.index_a) ? contact.index_a : contact.index_b;
-    if (struck_bodies_.contains(index) && has_budget()) {
-      append_impact(state, workspace, contact_index, points, find_delay(index));
-    }
-  }
-  imminent_impacts_.clear();
 }
 
 void ImpactSolver::collect_earliest_impacts(const State& state, Workspace& workspace) {
@@ -533,13 +499,10 @@ void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint3
     if (properties.type != BodyType::kDynamic || properties.joint_count == 0) {
       continue;
     }
-    const bool is_rigid = has_rigid_joint(state, index);
-    if (is_rigid) {
+    if (has_rigid_joint(state, index)) {
       coupled_bodies_.insert(index);
     }
-    if (get_rules(state.version).has_ordered_impacts
-            ? material.restitution == 0 || is_free_slider(state, index)
-            : !is_rigid) {
+    if (material.restitution == 0 || is_free_slider(state, index)) {
       continue;
     }
     if (workspace.mechanism_solver.is_member(index) &&
@@ -724,7 +687,7 @@ void ImpactSolver::collect_joint_rows(const State& state, Workspace& workspace) 
     joints_.erase(joint_index);
     const JointRows joint = export_joint_rows(workspace, joint_index);
     for (const SourceRow& source : joint.get_rows()) {
-      if (const auto row = make_joint_row(state, workspace, source)) {
+      if (const auto row = make_joint_row(workspace, source)) {
         joint_rows_.push_back(*row);
       }
     }
@@ -1013,42 +976,32 @@ void ImpactSolver::solve_coupled_impacts(const State& state, Workspace& workspac
 }
 
 void ImpactSolver::finish_round(const State& state, Workspace& workspace, bool has_rebound) {
-  const bool is_ordered = get_rules(state.version).has_ordered_impacts;
-  if (!is_ordered) {
-    for (const Impact& impact : impacts_) {
-      correct_displacements(state, impact, workspace);
-    }
-  }
   for (const auto& [index, before] : initial_velocities_) {
     const Fixed spin_max = state.bounds[index].traits.spin_max;
     Twist& after = workspace.impact_bodies[index].velocity;
-    if (is_ordered) {
-      // The displacement must agree with the velocity at which the body will move.
-      after = add_scaled(after, {}, 0, kSpeedMax, spin_max);
-    }
+    // The displacement must agree with the velocity at which the body will move.
+    after = add_scaled(after, {}, 0, kSpeedMax, spin_max);
     const Twist change{after.linear - before.linear, after.spin - before.spin};
     SolverBody& body = workspace.solver_bodies[index];
     body.velocity = add_scaled(body.velocity, change, kFixedOne, kSolverSpeedMax, kSolverSpeedMax);
-    if (is_ordered) {
-      // begin_substep() has damped the velocity before the impact.
-      const Twist loss{scale(change.linear, compute_damping_loss(state.settings.linear_damping)),
-                       multiply(change.spin, compute_damping_loss(state.settings.angular_damping),
-                                kUnitFractionBits)};
-      for (Twist* const twist : {&body.velocity, &workspace.impact_bodies[index].free_change}) {
-        *twist = add_scaled(*twist, loss, -kFixedOne, kSolverSpeedMax, kSolverSpeedMax);
-      }
-      // The earlier substeps, and a reversal at the end of this one.
-      const int32_t substep_count = substep_ + 2;
-      body.displacement = add_scaled(body.displacement, change, -last_delays_[index],
-                                     substep_count * kSpeedMax, substep_count * spin_max);
-      delay_displacements_[index] = add_scaled({delay_displacements_[index]}, change,
-                                               -last_delays_[index], kSolverSpeedMax, 0)
-                                        .linear;
-      if ((has_rebound || workspace.mechanism_selector.is_in_refined_island(index)) &&
-          std::abs(change.linear.x) + std::abs(change.linear.y) + std::abs(change.spin) >
-              kDeflectionSpeedMin) {
-        deflected_bodies_.insert(index);
-      }
+    // begin_substep() has damped the velocity before the impact.
+    const Twist loss{scale(change.linear, compute_damping_loss(state.settings.linear_damping)),
+                     multiply(change.spin, compute_damping_loss(state.settings.angular_damping),
+                              kUnitFractionBits)};
+    for (Twist* const twist : {&body.velocity, &workspace.impact_bodies[index].free_change}) {
+      *twist = add_scaled(*twist, loss, -kFixedOne, kSolverSpeedMax, kSolverSpeedMax);
+    }
+    // The earlier substeps, and a reversal at the end of this one.
+    const int32_t substep_count = substep_ + 2;
+    body.displacement = add_scaled(body.displacement, change, -last_delays_[index],
+                                   substep_count * kSpeedMax, substep_count * spin_max);
+    delay_displacements_[index] =
+        add_scaled({delay_displacements_[index]}, change, -last_delays_[index], kSolverSpeedMax, 0)
+            .linear;
+    if ((has_rebound || workspace.mechanism_selector.is_in_refined_island(index)) &&
+        std::abs(change.linear.x) + std::abs(change.linear.y) + std::abs(change.spin) >
+            kDeflectionSpeedMin) {
+      deflected_bodies_.insert(index);
     }
     struck_bodies_.erase(index);
     coupled_bodies_.erase(index);
@@ -1086,13 +1039,8 @@ void ImpactSolver::finish_substep(const State& state, Workspace& workspace) {
 }
 
 bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
-  const Rules rules = get_rules(state.version);
   deflected_bodies_.for_each([&](BodyIndex index) { deflected_bodies_.erase(index); });
-  if (rules.has_ordered_impacts) {
-    collect_earliest_impacts(state, workspace);
-  } else {
-    collect_simultaneous_impacts(state, workspace);
-  }
+  collect_earliest_impacts(state, workspace);
   if (impacts_.empty()) {
     return false;
   }
@@ -1103,10 +1051,9 @@ bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
     collect_pushed_bodies(state, workspace);
   }
   if (state.settings.gravity != Vector2{}) {
-    const bool has_landing =
-        rules.has_mechanism_solver && std::ranges::any_of(impacts_, [](const Impact& impact) {
-          return impact.tangent.share_a != 0 && impact.tangent.share_a != kUnitOne;
-        });
+    const bool has_landing = std::ranges::any_of(impacts_, [](const Impact& impact) {
+      return impact.tangent.share_a != 0 && impact.tangent.share_a != kUnitOne;
+    });
     collect_supports(state, workspace,
                      is_crowd || (!has_rebound && !has_landing && !is_exact_scope_));
   }
@@ -1124,13 +1071,7 @@ bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
   for (JointImpactRow& row : joint_rows_) {
     sorted_joint_rows_.push_back(&row);
   }
-  if (rules.has_mechanism_solver) {
-    solve_coupled_impacts(state, workspace);
-  } else if (const Group group{coupled_impacts_, sorted_joint_rows_}; group.get_size() != 0) {
-    // Most of the budget stays for later rounds.
-    iterate(workspace, group,
-            std::max(is_crowd ? 0 : budget_ / (4 * group.get_size()), kCoupledIterationCountMin));
-  }
+  solve_coupled_impacts(state, workspace);
   finish_round(state, workspace, has_rebound);
   return true;
 }

@@ -103,7 +103,7 @@ class ImpactSolver {
 
     uint32_t contact_index = 0;
     std::array<ImpactPoint, 2> points;
-    /// Under Rules::has_ordered_impacts, as Impact::delay.
+    /// As Impact::delay.
     Fixed delay = 0;
   };
 
@@ -132,8 +132,6 @@ class ImpactSolver {
 
   void append_impact(const State& state, Workspace& workspace, uint32_t contact_index,
                      const std::array<ImpactPoint, 2>& points, Fixed delay);
-  /// Appends those of `imminent_impacts_` that involve a struck body, at the time it is struck.
-  void collect_simultaneous_impacts(const State& state, Workspace& workspace);
   /// Appends those of `imminent_impacts_` that no earlier one can affect.
   void collect_earliest_impacts(const State& state, Workspace& workspace);
   /// Returns Impact::delay of the first impact of a struck body.
@@ -175,8 +173,7 @@ class ImpactSolver {
   void finish_round(const State& state, Workspace& workspace, bool has_rebound);
 
   std::vector<Impact> impacts_;
-  /// The contacts of this round that almost close and, under Rules::has_ordered_impacts, those that
-  /// do.
+  /// The contacts of this round that close or almost close.
   std::vector<ImminentImpact> imminent_impacts_;
   std::vector<Impact*> coupled_impacts_;
   std::vector<JointImpactRow> joint_rows_;

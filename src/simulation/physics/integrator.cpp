@@ -21,13 +21,9 @@ constexpr Fixed kBoxPredictionMax = to_fixed(0.3);
 /// A box is replaced if its width plus height exceeds that of a new one by this many cells.
 constexpr int32_t kBoxExcessMax = 12;
 
-/// Without Rules::has_exact_rest, the speed of its fastest point below which a body is slow.
-constexpr Fixed kRestSpeed = to_fixed(0.05);
-/// The same for a body that neither damping nor a contact slows down, such as a pendulum.
-constexpr Fixed kFrictionlessRestSpeed = to_fixed(0.002);
 /// Twice the speed that rounding leaves in a pile at rest.
 constexpr Fixed kNoiseSpeed = to_fixed(0.0001);
-/// The same for a body without a contact or joint, under Rules::has_strict_free_rest.
+/// The same for a body without a contact or joint.
 constexpr Fixed kFreeNoiseSpeed = to_fixed(0.00004);
 /// The speed below which any body of a pile is slow.
 constexpr Fixed kCreepSpeed = to_fixed(0.005);
@@ -55,7 +51,7 @@ struct BodyBatch {
   TwistVector displacement;
   IntVector dynamic_mask;
   IntVector spin_max;
-  /// The bound on the spin of `displacement` under Rules::has_ordered_impacts.
+  /// The bound on the spin of `displacement`.
   IntVector turn_max;
   PointVector start_position;
   IntVector start_angle;
@@ -135,7 +131,7 @@ HWY_INLINE IntVector estimate_length(IntVector x, IntVector y) {
 
 /// Returns the velocity at which a body moves during a substep that it ends with `velocity`.
 HWY_INLINE TwistVector compute_travel_velocity(const BodyBatch& batch, const RowVectors& velocity,
-                                               const Field& field, bool has_mean_velocity) {
+                                               const Field& field) {
   const TwistVector end{clamp_magnitude(velocity.x, kSpeedMax),
                         clamp_magnitude(velocity.y, kSpeedMax),
                         clamp_magnitude(velocity.z, batch.spin_max)};
@@ -144,9 +140,6 @@ HWY_INLINE TwistVector compute_travel_velocity(const BodyBatch& batch, const Row
   const IntVector fall_mask = select(is_equal(constraint_change, 0), batch.dynamic_mask, 0);
   const TwistVector fall{end.x - (fall_mask & (field.gravity.x / 2)),
                          end.y - (fall_mask & (field.gravity.y / 2)), end.spin};
-  if (!has_mean_velocity) {
-    return fall;
-  }
   // An impact is instantaneous, and joints and contacts between dynamic bodies are stable only at
   // the final velocity.
   const int32_t steady_change_max = 3 * (std::abs(field.gravity.x) + std::abs(field.gravity.y));
@@ -167,29 +160,16 @@ HWY_INLINE IntVector compute_travel(IntVector velocity_sum, int32_t dither) {
 }
 
 /// Returns the Angle by which a sum of spins turns the bodies.
-HWY_INLINE IntVector compute_turn(const BodyBatch& batch, IntVector spin_sum, bool has_fast_spin) {
+HWY_INLINE IntVector compute_turn(const BodyBatch& batch, IntVector spin_sum) {
   // Converts a sum of Q11.20 angular velocities to an Angle.
   constexpr int32_t kAngleFactor = to_q<28>(4096 / (kRadiansPerTurn * kSubstepsPerSecond));
   const WideVector angular_sum = spin_sum * batch.inverse_gyration_radius;
-  if (!has_fast_spin) {
-    return round_shift<28>(round_shift<kInverseRadiusFractionBits>(angular_sum) * kAngleFactor);
-  }
   // The sum reaches 4,800 rad/s, and the result 3.2 turns.
   return shift_left_wrapping<3>(
       round_shift<29>(round_shift<kInverseRadiusFractionBits + 2>(angular_sum) * kAngleFactor));
 }
 
-/// Returns the next BodyBatch::rest_state without Rules::has_exact_rest.
-HWY_INLINE IntVector count_slow_steps(const BodyBatch& batch, const Settings& settings,
-                                      IntVector speed) {
-  const int32_t is_damped = settings.linear_damping > 0 ? 1 : 0;
-  const IntVector rest_speed =
-      select(is_equal(batch.used_colors | is_damped, 0), kFrictionlessRestSpeed, kRestSpeed);
-  return select(speed < max(rest_speed & batch.dynamic_mask, 1),
-                min(batch.rest_state + 1, kRestStepCount), 0);
-}
-
-/// Returns the next BodyBatch::rest_state with Rules::has_exact_rest. `spin_speed` is that of the
+/// Returns the next BodyBatch::rest_state. `spin_speed` is that of the
 /// farthest point.
 HWY_INLINE IntVector count_resting_steps(const BodyBatch& batch, const State& state,
                                          IntVector linear_speed, IntVector spin_speed) {
@@ -199,9 +179,7 @@ HWY_INLINE IntVector count_resting_steps(const BodyBatch& batch, const State& st
   const IntVector negligible_speed =
       clamp(shift_right<6>(has_gravity ? speed : linear_speed),
             shift_right<16>(batch.rest_state) & UINT16_MAX, UINT16_MAX);
-  const Mask is_free = is_equal(batch.used_colors | batch.joint_flags |
-                                    (get_rules(state.version).has_strict_free_rest ? 0 : 1),
-                                0);
+  const Mask is_free = is_equal(batch.used_colors | batch.joint_flags, 0);
   const IntVector noise_speed = select(is_free, kFreeNoiseSpeed, kNoiseSpeed);
   const auto is_below = [&](IntVector value, IntVector limit) HWY_ATTR {
     return value < max(max(limit, noise_speed) & batch.dynamic_mask, 1);
@@ -346,11 +324,6 @@ void load_body_batches(const State& state, Workspace& workspace) {
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
     const BodyIndex* const indices = &state.moved_bodies[first];
     load_body_batch(state, workspace, indices, gravity, *batch);
-    if (workspace.has_restitution) {
-      const TwistVector& velocity = batch->free_velocity;
-      store_rows({velocity.x, velocity.y, velocity.spin, 0},
-                 locate_rows(workspace.solver_bodies.data(), &SolverBody::velocity, indices));
-    }
   }
 }
 
@@ -399,10 +372,8 @@ void accelerate_body_batches(const State& state, Workspace& workspace, bool is_f
     const auto rows = locate_rows(workspace.solver_bodies.data(), &SolverBody::velocity,
                                   &state.moved_bodies[first]);
     const TwistVector previous = batch->free_velocity;
-    // Only a bounce changes a velocity before the first substep.
-    const RowVectors velocity = is_first && !workspace.has_restitution
-                                    ? RowVectors{previous.x, previous.y, previous.spin, 0}
-                                    : load_rows(rows);
+    const RowVectors velocity =
+        is_first ? RowVectors{previous.x, previous.y, previous.spin, 0} : load_rows(rows);
     batch->start_velocity = {velocity.x, velocity.y, velocity.z};
     if (workspace.has_impacts) {
       store_rows(velocity, locate_rows(workspace.impact_bodies.data(), &ImpactBody::velocity,
@@ -440,16 +411,10 @@ void absorb_impact_batches(const State& state, Workspace& workspace) {
         load_rows(locate_rows(workspace.impact_bodies.data(), &ImpactBody::velocity, indices));
     const RowVectors displacement =
         load_rows(locate_rows(workspace.solver_bodies.data(), &SolverBody::displacement, indices));
-    TwistVector& start = batch->start_velocity;
-    TwistVector& free = batch->free_velocity;
-    free = {free.x + velocity.x - start.x, free.y + velocity.y - start.y,
-            free.spin + velocity.z - start.spin};
-    if (get_rules(state.version).has_ordered_impacts) {
-      const RowVectors change =
-          load_rows(locate_rows(workspace.impact_bodies.data(), &ImpactBody::free_change, indices));
-      free = {velocity.x + change.x, velocity.y + change.y, velocity.z + change.z};
-    }
-    start = {velocity.x, velocity.y, velocity.z};
+    const RowVectors change =
+        load_rows(locate_rows(workspace.impact_bodies.data(), &ImpactBody::free_change, indices));
+    batch->free_velocity = {velocity.x + change.x, velocity.y + change.y, velocity.z + change.z};
+    batch->start_velocity = {velocity.x, velocity.y, velocity.z};
     batch->displacement = {displacement.x, displacement.y, displacement.z};
   }
 }
@@ -461,8 +426,7 @@ void displace_body_batches(const State& state, Workspace& workspace) {
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
     const BodyIndex* const indices = &state.moved_bodies[first];
     const RowVectors velocity = load_rows(locate_rows(bodies, &SolverBody::velocity, indices));
-    const TwistVector travel = compute_travel_velocity(*batch, velocity, field,
-                                                       get_rules(state.version).has_mean_velocity);
+    const TwistVector travel = compute_travel_velocity(*batch, velocity, field);
     TwistVector& sum = batch->displacement;
     if (workspace.mechanism_solver.has_mechanisms()) {
       sum = load_displacements(workspace, indices);
@@ -474,8 +438,7 @@ void displace_body_batches(const State& state, Workspace& workspace) {
 }
 
 void move_body_batches(State& state, Workspace& workspace, bool is_final) {
-  const Rules rules = get_rules(state.version);
-  const int32_t dither = rules.has_force_dither ? compute_dither(state) : 0;
+  const int32_t dither = compute_dither(state);
   Body* const bodies = state.bodies.data();
   auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
@@ -487,15 +450,12 @@ void move_body_batches(State& state, Workspace& workspace, bool is_final) {
     if (workspace.mechanism_solver.has_mechanisms()) {
       sum = load_displacements(workspace, indices);
     }
-    if (rules.has_ordered_impacts) {
-      // The mask keeps the pose of a body without joints independent of the other lanes.
-      const IntVector mask = select(batch->joint_flags > (is_final ? -1 : 0), -1, 0);
-      sum = {clamp_magnitude(sum.x, kSubstepCount * kSpeedMax) & mask,
-             clamp_magnitude(sum.y, kSubstepCount * kSpeedMax) & mask,
-             clamp_magnitude(sum.spin, batch->turn_max) & mask};
-    }
-    const IntVector angle =
-        add_wrapping(batch->start_angle, compute_turn(*batch, sum.spin, rules.has_fast_spin));
+    // The mask keeps the pose of a body without joints independent of the other lanes.
+    const IntVector mask = select(batch->joint_flags > (is_final ? -1 : 0), -1, 0);
+    sum = {clamp_magnitude(sum.x, kSubstepCount * kSpeedMax) & mask,
+           clamp_magnitude(sum.y, kSubstepCount * kSpeedMax) & mask,
+           clamp_magnitude(sum.spin, batch->turn_max) & mask};
+    const IntVector angle = add_wrapping(batch->start_angle, compute_turn(*batch, sum.spin));
     const PointVector rotation = compute_rotation(angle);
     batch->angle = angle;
     const PointVector travel{compute_travel(sum.x, dither), compute_travel(sum.y, dither)};
@@ -541,10 +501,7 @@ void store_body_batches(State& state, Workspace& workspace) {
     const IntVector spin_speed = round_shift<kFixedFractionBits>(abs(spin) * batch->spin_leverage);
     const IntVector travel_speed = shift_left<5>(distance);
     const IntVector rest_state =
-        get_rules(state.version).has_exact_rest
-            ? count_resting_steps(*batch, state, max(linear_speed, travel_speed), spin_speed)
-            : count_slow_steps(*batch, state.settings,
-                               max(linear_speed + spin_speed, travel_speed));
+        count_resting_steps(*batch, state, max(linear_speed, travel_speed), spin_speed);
     store_rows({0, 0, 0, rest_state}, locate_rows(bodies, &Body::activity, indices));
 
     const Mask may_tunnel =

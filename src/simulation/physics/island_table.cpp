@@ -46,14 +46,6 @@ IslandTable::IslandTable() {
   struck_contacts_.reserve(kPairCountMax);
 }
 
-void IslandTable::select_all(const State& state, const ContactGraph& graph) {
-  struck_contacts_.clear();
-  precise_bodies_.assign(state.moved_bodies.begin(),
-                         state.moved_bodies.begin() + state.moved_body_count);
-  precise_contacts_.resize(graph.get_contacts().size());
-  std::iota(precise_contacts_.begin(), precise_contacts_.end(), 0);
-}
-
 void IslandTable::find_impacts(const State& state, Workspace& workspace) {
   impact_contacts_.clear();
   is_selection_final_ = false;
@@ -108,8 +100,7 @@ void IslandTable::find_islands(const State& state, Workspace& workspace) {
   const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
   const std::span<const Manifold> manifolds = workspace.graph.get_manifolds();
-  const bool prefers_kernels =
-      is_damped_floor(state) || !get_rules(state.version).has_mechanism_solver;
+  const bool prefers_kernels = is_damped_floor(state);
   const auto get_material = [&](ContactGraph::Contact contact) -> const PairMaterial& {
     return state.pair_lists[contact.pair_kind].materials[contact.pair_index];
   };
@@ -137,8 +128,7 @@ void IslandTable::find_islands(const State& state, Workspace& workspace) {
   state.awake_joints.for_each([&](uint32_t joint_index) {
     const Joint& joint = state.joints[joint_index];
     const BodyIndex index = joint.body_indices[joint.constants.share_a == 0 ? 1 : 0];
-    const bool needs_precision =
-        get_rules(state.version).has_mechanism_solver && !is_kernel_sufficient(state, joint);
+    const bool needs_precision = !is_kernel_sufficient(state, joint);
     Island& island = islands_[joint_roots_[joint_index] = partition.get_parent(index)];
     island.flags |= needs_precision ? kNeedsPrecision : 0;
     has_precise_island |= needs_precision;
@@ -206,7 +196,7 @@ void IslandTable::find_islands(const State& state, Workspace& workspace) {
   select_struck_islands(state, workspace);
   precise_bodies_.clear();
   precise_contacts_.clear();
-  if (!has_precise_island || !get_rules(state.version).has_mechanism_solver) {
+  if (!has_precise_island) {
     return;
   }
   for (const BodyIndex index : bodies) {

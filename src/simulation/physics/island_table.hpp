@@ -40,8 +40,6 @@ class IslandTable {
   void find_impacts(const State& state, Workspace& workspace);
   /// Also fills Workspace::partition.
   void find_islands(const State& state, Workspace& workspace);
-  /// Lists every body and contact as precise, for versions without Rules::has_island_table.
-  void select_all(const State& state, const ContactGraph& graph);
 
   [[nodiscard]] uint16_t get_root(uint32_t contact_index) const {
     return contact_roots_[contact_index];

@@ -56,9 +56,6 @@ JointBlockSolver::JointBlockSolver() {
 
 void JointBlockSolver::select_joints(const State& state, Workspace& workspace) {
   joint_indices_.clear();
-  if (!get_rules(state.version).has_mechanism_solver) {
-    return;
-  }
   state.awake_joints.for_each([&](uint32_t joint_index) {
     const Joint& joint = state.joints[joint_index];
     // The kernels solve a single joint exactly, and a loop needs their softness.

@@ -9,12 +9,10 @@ constexpr uint32_t kColorCount = 32;
 constexpr uint32_t kLayoutCount = 10;
 static_assert(2 * (kJointsPerBodyMax - 1) < kColorCount, "a free color must always exist");
 
-uint32_t get_layout_index(const State& state, const Joint& joint) {
+uint32_t get_layout_index(const Joint& joint) {
   const JointType type = joint.definition.type;
   const bool has_free_axis = type == JointType::kRevolute || type == JointType::kPrismatic;
-  const bool has_motor = get_rules(state.version).has_force_dither
-                             ? joint.definition.motor_force_max != 0
-                             : joint.constants.motor_impulse_max != 0;
+  const bool has_motor = joint.definition.motor_force_max != 0;
   const bool has_motor_or_limits = has_free_axis && (joint.definition.has_limits || has_motor);
   return 2 * static_cast<uint32_t>(type == JointType::kSpring ? JointType::kDistance : type) +
          (has_motor_or_limits ? 1 : 0);
@@ -34,7 +32,7 @@ std::span<const JointGraph::Group> JointGraph::build_groups(const State& state) 
     const uint32_t color = std::countr_one(colors_a | colors_b);
     colors_a |= joint.constants.share_a == 0 ? 0 : 1U << color;
     colors_b |= joint.constants.share_a == kUnitOne ? 0 : 1U << color;
-    const uint32_t group_index = color * kLayoutCount + get_layout_index(state, joint);
+    const uint32_t group_index = color * kLayoutCount + get_layout_index(joint);
     entries_.push_back({static_cast<uint16_t>(joint_index), static_cast<uint16_t>(group_index)});
     ++offsets[group_index];
     group_index_limit = std::max(group_index_limit, group_index + 1);

@@ -51,7 +51,6 @@ struct JointBatch {
   IntVector share_a, share_root_a, share_root_b;
   IntVector is_axis_on_b, is_spring, length;
   IntVector retention, stiffness, stability_margin;
-  bool has_precise_errors;
   /// What the next warm start has to add.
   Wrench pending_wrench;
   IntVector impulses[kJointRowCountMax];
@@ -72,12 +71,10 @@ HWY_INLINE WideVector multiply_error(const JointRow& row, IntVector factor) {
 }
 
 /// Stores the Q23.40 `error`, limited to the Q11.20 `limit`.
-HWY_INLINE void set_error(const JointBatch& batch, WideVector error, int32_t limit, JointRow& row) {
+HWY_INLINE void set_error(WideVector error, int32_t limit, JointRow& row) {
   row.error = round_shift_clamped<kFixedFractionBits>(error, limit);
-  if (batch.has_precise_errors) {
-    row.error_fraction =
-        shift_left<1>(round_shift_clamped<1>(error - row.error * kFixedOne, kFixedOne / 4));
-  }
+  row.error_fraction =
+      shift_left<1>(round_shift_clamped<1>(error - row.error * kFixedOne, kFixedOne / 4));
 }
 
 /// Makes `row` orthogonal to the first `rigid_row_count` rows (Gram-Schmidt), so that one pass
@@ -98,12 +95,7 @@ HWY_INLINE void orthogonalize_row(const JointBatch& batch, uint32_t rigid_row_co
     subtract(row.direction.y, rigid.direction.y);
     subtract(row.arm_a, rigid.arm_a);
     subtract(row.arm_b, rigid.arm_b);
-    if (batch.has_precise_errors) {
-      set_error(batch, multiply_error(row, kFixedOne) - multiply_error(rigid, factor), kJacobianMax,
-                row);
-    } else {
-      subtract(row.error, rigid.error);
-    }
+    set_error(multiply_error(row, kFixedOne) - multiply_error(rigid, factor), kJacobianMax, row);
   }
 }
 
@@ -135,7 +127,7 @@ HWY_INLINE IntVector normalize_row(const JointBatch& batch, JointRow& row) {
                    round_shift<kFixedFractionBits>(row.direction.y * factor)};
   row.arm_a = multiply_clamped(row.arm_a, factor, kJacobianMax);
   row.arm_b = multiply_clamped(row.arm_b, factor, kJacobianMax);
-  set_error(batch, multiply_error(row, factor), kJointErrorMax, row);
+  set_error(multiply_error(row, factor), kJointErrorMax, row);
   row.weighted_arm_a = scale(row.arm_a, batch.share_a);
   row.weighted_arm_b = scale(row.arm_b, kUnitOne - batch.share_a);
   return factor;
@@ -218,7 +210,7 @@ HWY_INLINE JointRow make_angular_row(const JointBatch& batch, const Body* bodies
                0,
                0,
                0};
-  set_error(batch, radians * batch.angular_length, INT32_MAX, row);
+  set_error(radians * batch.angular_length, INT32_MAX, row);
   return row;
 }
 

@@ -39,7 +39,7 @@ HWY_INLINE IntVector gather_field(const JointBatch& batch, const Getter& get_fie
 /// Returns the factor, up to 1,000, by which a spring with its exact softness could be stiffer and
 /// stay stable. Returns zero if the joint cannot use that softness.
 int32_t compute_stability_margin(const State& state, const Joint& joint) {
-  if (joint.definition.type != JointType::kSpring || !get_rules(state.version).has_exact_springs) {
+  if (joint.definition.type != JointType::kSpring) {
     return 0;
   }
   uint16_t joint_count = 1;
@@ -57,11 +57,8 @@ const Softness& select_softness(const State& state, const Joint& joint) {
 }
 
 int32_t get_motor_impulse_max(const State& state, const Joint& joint) {
-  if (!get_rules(state.version).has_force_dither) {
-    return joint.constants.motor_impulse_max;
-  }
   return physics::clamp_magnitude(
-      round_precise(joint.constants.precise_motor_impulse_max, compute_dither(state)), INT32_MAX);
+      round_precise(joint.constants.motor_impulse_max, compute_dither(state)), INT32_MAX);
 }
 
 void load_constants(JointBatch& batch, const State& state) {
@@ -83,14 +80,11 @@ void load_constants(JointBatch& batch, const State& state) {
   batch.is_axis_on_b = TICKARENA_GATHER(joint.constants.is_axis_on_b);
   batch.retention = TICKARENA_GATHER(select_softness(state, joint).retention);
   batch.stiffness = TICKARENA_GATHER(select_softness(state, joint).stiffness);
-  batch.has_precise_errors = get_rules(state.version).has_precise_joint_errors;
   batch.is_spring = batch.length = 0;
   if (batch.layout.type == JointType::kDistance) {
     batch.is_spring = TICKARENA_GATHER(joint.definition.type == JointType::kSpring);
     batch.stability_margin = TICKARENA_GATHER(compute_stability_margin(state, joint) * kFixedOne);
-    batch.length = get_rules(state.version).has_mean_joint_length
-                       ? TICKARENA_GATHER(compute_held_length(state, joint))
-                       : TICKARENA_GATHER(joint.definition.length);
+    batch.length = TICKARENA_GATHER(compute_held_length(state, joint));
   } else {
     batch.angular_length = TICKARENA_GATHER(joint.constants.angular_length);
     batch.reference_angle = TICKARENA_GATHER(joint.reference_angle);
@@ -288,7 +282,7 @@ void export_joint_lane(Workspace& workspace, uint32_t joint_index, JointRows& jo
       source.impulse_max = read(batch.motor_row_impulse_max);
       if (source.impulse_max == kJointImpulseMax || read(batch.motor_impulse_max) == INT32_MAX) {
         source.impulse_max = static_cast<int64_t>(
-            std::clamp<Int128>((Int128{batch.joints[lane]->constants.precise_motor_impulse_max} *
+            std::clamp<Int128>((Int128{batch.joints[lane]->constants.motor_impulse_max} *
                                 read(batch.motor_row_length)) >>
                                    (kFixedFractionBits + kPreciseShift),
                                0, DirectSolver::kImpulseMax));

@@ -85,18 +85,15 @@ void compute_spring(const JointDefinition& definition, JointConstants& constants
 void compute_motor_and_limits(const State& state, const Joint& joint, JointConstants& constants) {
   const JointDefinition& definition = joint.definition;
   const Fixed unit = definition.type == JointType::kRevolute ? constants.angular_length : kFixedOne;
-  int64_t impulse = 0;
-  Precise precise_impulse = 0;
+  Precise impulse = 0;
   for (const BodyIndex index : joint.body_indices) {
     if (state.properties[index].type == BodyType::kDynamic) {
-      impulse += compute_velocity_change(state.properties[index], definition.motor_force_max);
-      precise_impulse +=
+      impulse +=
           compute_precise_velocity_change(state.properties[index], definition.motor_force_max);
     }
   }
-  constants.motor_impulse_max = clamp_magnitude((impulse << kFixedFractionBits) / unit, INT32_MAX);
-  constants.precise_motor_impulse_max =
-      static_cast<Precise>((Int128{precise_impulse} << kFixedFractionBits) / unit);
+  constants.motor_impulse_max =
+      static_cast<Precise>((Int128{impulse} << kFixedFractionBits) / unit);
   constants.motor_speed = multiply(definition.motor_speed, unit, kFixedFractionBits);
   if (definition.has_limits) {
     constants.lower_limit = multiply(definition.lower_limit, unit, kFixedFractionBits);

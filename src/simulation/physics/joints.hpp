@@ -18,7 +18,7 @@ void for_each_joint(const State& state, BodyIndex index, const Visitor& visit) {
 [[nodiscard]] bool is_collision_disabled(const State& state, BodyIndex first_index,
                                          BodyIndex second_index);
 
-/// Returns the length that a distance joint or spring holds under Rules::has_mean_joint_length:
+/// Returns the length that a distance joint or spring holds:
 /// for the former, the mean over the distance joints between the same anchors. With their own
 /// lengths they would pull against each other, and that load would keep their island in
 /// MechanismSolver.

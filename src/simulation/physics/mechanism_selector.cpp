@@ -189,7 +189,7 @@ bool is_kernel_sufficient(const State& state, const Joint& joint) {
       std::abs(joint.impulses[0]) > kImpulseMax) {
     return false;
   }
-  if (definition.type == JointType::kRevolute && get_rules(state.version).has_kernel_hinges) {
+  if (definition.type == JointType::kRevolute) {
     const auto is_turning_slowly = [&](BodyIndex index) {
       const int64_t spin = state.bodies[index].motion.spin;
       const int64_t spin_max = kTurnRateMax * state.bounds[index].traits.gyration_radius;
@@ -345,16 +345,7 @@ void MechanismSelector::classify_islands(const State& state, Workspace& workspac
   small_island_bodies_.clear();
   small_island_contacts_.clear();
   has_refined_contacts_ = false;
-  const Rules rules = get_rules(state.version);
-  if (rules.has_island_table) {
-    workspace.island_table.find_islands(state, workspace);
-  }
-  if (!rules.has_mechanism_solver) {
-    return;
-  }
-  if (!rules.has_island_table) {
-    workspace.island_table.select_all(state, workspace.graph);
-  }
+  workspace.island_table.find_islands(state, workspace);
   for (const uint32_t index : workspace.island_table.get_struck_contacts()) {
     const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
     for (const BodyIndex body_index : {contact.index_a, contact.index_b}) {
@@ -405,8 +396,7 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
     for (const BodyIndex root : roots_) {
       if (Island& island = islands_[root]; island.mechanism_index == kNoIndex &&
                                            is_matching(island) &&
-                                           (get_rules(state.version).has_island_budgets ||
-                                            row_count + island.row_count <= row_budget)) {
+                                           (row_count + island.row_count <= row_budget)) {
         island.mechanism_index = mechanism_count++;
         row_count += island.row_count;
       }
@@ -479,9 +469,6 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
     const State& state, Workspace& workspace) {
   constraints_.clear();
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
-  if (!get_rules(state.version).has_mechanism_solver) {
-    return {};
-  }
   if (state.settings.gravity != Vector2{}) {
     mark_uneven_stacks(state, workspace);
   }
@@ -494,7 +481,7 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
         select_body(contact.index_a, contact.index_b, get_material(state, contact).share_a))];
     if (island.joint_count != 0 && !island.has_difficult_joint &&
         island.contact_count <= kContactCountMax + island.joint_count) {
-      mark_open_contact(state, workspace.graph, index);
+      mark_open_contact(workspace.graph, index);
     }
   }
   if (!assign_mechanisms(state)) {

@@ -20,7 +20,7 @@ inline constexpr uint32_t kMechanismRowBudget = 1024;
 
 /// Returns true for a slowly turning, lightly loaded distance joint between the centers of similar
 /// bodies on a damped floor. There the kernels err by under 1% of what damping removes.
-/// Rules::has_kernel_hinges adds such hinges without a motor or limits.
+/// The same holds for such hinges without a motor or limits.
 [[nodiscard]] bool is_kernel_sufficient(const State& state, const Joint& joint);
 
 /// Classifies each island by its own contacts and joints, and selects those that MechanismSolver

@@ -157,7 +157,7 @@ void select_impact_method(const State& state, Workspace& workspace, uint32_t con
   Manifold::Point& point = workspace.graph.get_manifolds()[contact_index].first_point;
   if (!is_resting_on_turning_surface(state, workspace, contact_index)) {
     point.is_exact_impact = std::max<int16_t>(point.is_exact_impact, 0);
-    mark_open_contact(state, workspace.graph, contact_index);
+    mark_open_contact(workspace.graph, contact_index);
     return;
   }
   const auto compute_turn_rate = [&](BodyIndex index) {
@@ -339,14 +339,6 @@ void MechanismSolver::assign_budgets(const State& state) {
     if (!mechanism.has_joint) {
       mechanism.budget = std::min(mechanism.budget, unjointed_budget_max);
     }
-    if (get_rules(state.version).has_island_budgets) {
-      // What the mechanism would get alone in an arena.
-      const int64_t row_budget = mechanism.row_count * kRowBudget;
-      mechanism.budget =
-          mechanism.has_joint
-              ? row_budget + std::min(mechanism.row_count * kSharedRowBudgetMax, kSharedBudget)
-              : std::min(row_budget, kUnjointedBudgetMax);
-    }
     const MechanismView view = get_view(mechanism);
     mechanism.is_abandoned =
         std::ranges::any_of(
@@ -405,10 +397,8 @@ void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int su
     const size_t group = mechanism.has_joint ? 1 : 0;
     int64_t& step_budget = step_budgets_[group];
     const int64_t surplus = std::max<int64_t>(step_budget - cost_per_row * row_counts_[group], 0);
-    if (!get_rules(state.version).has_island_budgets) {
-      mechanism.budget =
-          std::min({mechanism.budget, step_budget, surplus + kRowBudget * mechanism.row_count});
-    }
+    mechanism.budget =
+        std::min({mechanism.budget, step_budget, surplus + kRowBudget * mechanism.row_count});
     const int64_t previous_budget = mechanism.budget;
     const IntegrationResult result = integrate_mechanism(state, workspace, view, substep,
                                                          mechanism.halving_count, mechanism.budget);

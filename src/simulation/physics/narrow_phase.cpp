@@ -56,8 +56,7 @@ struct SideBatch {
 template <PairKind kKind>
 HWY_INLINE ManifoldBatch collide_shapes(const State& state, const SideBatch& a,
                                         const SideBatch& b) {
-  [[maybe_unused]] const IntVector flip_margin =
-      get_flip_margin(b.shape, get_rules(state.version).has_swept_contacts);
+  [[maybe_unused]] const IntVector flip_margin = get_flip_margin(b.shape);
   if constexpr (kKind == PairKind::kCircles) {
     return collide_circles(a.shape, b.shape);
   } else if constexpr (kKind == PairKind::kBoxAndCircle) {
@@ -114,10 +113,10 @@ HWY_INLINE IntVector compute_approach(const SweptPath& a, const SweptPath& b, Po
          b.compute_arc(point.arm_b);
 }
 
-/// Returns the sum of the radians by which the outlines turn, or zero without Rules::has_fast_spin.
+/// Returns the sum of the radians by which the outlines turn.
 template <PairKind kKind>
-HWY_INLINE IntVector sum_outline_turns(const State& state, const SweptPath& a, const SweptPath& b) {
-  if (kKind == PairKind::kCircles || !get_rules(state.version).has_fast_spin) {
+HWY_INLINE IntVector sum_outline_turns(const SweptPath& a, const SweptPath& b) {
+  if (kKind == PairKind::kCircles) {
     return 0;
   }
   return get_point_count(kKind) == 2 ? abs(a.turn) + abs(b.turn) : abs(a.turn);
@@ -168,40 +167,35 @@ HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideB
                     step_approach + kContactDistance)};
   const IntVector approach = step_approach + shift_right<2>(step_approach);
   bits.open = get_lane_bits(approach + kTouchDistance < manifold.distance);
-  if (get_rules(state.version).has_swept_contacts) {
-    const Mask has_static_body =
-        is_equal(min(a.shape.inverse_gyration_radius, b.shape.inverse_gyration_radius), 0);
-    // Bodies that push each other keep reopening gaps, which close before the geometry changes.
-    const IntVector relative_speed = abs(a.motion.x - b.motion.x) + abs(a.motion.y - b.motion.y);
-    const Mask is_fast =
-        mask_or(has_static_body,
-                max(relative_speed, approach_speed) >
-                    min(min(a.shape.half_extents.x, b.shape.half_extents.x), kFixedOne / 2));
-    bits.closing = get_lane_bits(mask_and(mask_and(is_fast, manifold.distance > -1),
-                                          approach > max(manifold.distance, kSweepApproachMin)));
-    const SweptPath path_a(a);
-    const SweptPath path_b(b);
-    if (const uint32_t spinning_bits = get_lane_bits(
-            sum_outline_turns<kKind>(state, path_a, path_b) > kAdvanceTurnMax)) [[unlikely]] {
-      // Another corner may strike after the overlapping one has left.
-      bits.closing |=
-          spinning_bits &
-          get_lane_bits(mask_and(manifold.distance < 0, is_departing(path_a, path_b, manifold)));
-    }
-    bits.contact |= bits.closing;
-    // kEdgeOverlapMin already lets a box slide along a row of other boxes.
-    const Mask may_be_seam =
-        kKind == PairKind::kBoxes || kKind == PairKind::kCircles
-            ? has_static_body
-            : mask_or(
-                  has_static_body,
-                  linear_speed > (has_precise_grazing(state) ? INT32_MIN : kMovableSeamSpeedMin));
-    bits.seam = bits.contact & ~bits.open & get_lane_bits(may_be_seam);
-    if constexpr (kKind == PairKind::kBoxAndCircle || kKind == PairKind::kPolygonAndCircle) {
-      bits.rolling =
-          get_lane_bits(mask_and(mask_and(has_static_body, manifold.distance < kTouchDistance),
-                                 abs(b.motion.x) + abs(b.motion.y) > kDepartureSpeedMin));
-    }
+  const Mask has_static_body =
+      is_equal(min(a.shape.inverse_gyration_radius, b.shape.inverse_gyration_radius), 0);
+  // Bodies that push each other keep reopening gaps, which close before the geometry changes.
+  const IntVector relative_speed = abs(a.motion.x - b.motion.x) + abs(a.motion.y - b.motion.y);
+  const Mask is_fast = mask_or(
+      has_static_body, max(relative_speed, approach_speed) >
+                           min(min(a.shape.half_extents.x, b.shape.half_extents.x), kFixedOne / 2));
+  bits.closing = get_lane_bits(mask_and(mask_and(is_fast, manifold.distance > -1),
+                                        approach > max(manifold.distance, kSweepApproachMin)));
+  const SweptPath path_a(a);
+  const SweptPath path_b(b);
+  if (const uint32_t spinning_bits =
+          get_lane_bits(sum_outline_turns<kKind>(path_a, path_b) > kAdvanceTurnMax)) [[unlikely]] {
+    // Another corner may strike after the overlapping one has left.
+    bits.closing |= spinning_bits & get_lane_bits(mask_and(manifold.distance < 0,
+                                                           is_departing(path_a, path_b, manifold)));
+  }
+  bits.contact |= bits.closing;
+  // kEdgeOverlapMin already lets a box slide along a row of other boxes.
+  const Mask may_be_seam =
+      kKind == PairKind::kBoxes || kKind == PairKind::kCircles
+          ? has_static_body
+          : mask_or(has_static_body,
+                    linear_speed > (has_precise_grazing(state) ? INT32_MIN : kMovableSeamSpeedMin));
+  bits.seam = bits.contact & ~bits.open & get_lane_bits(may_be_seam);
+  if constexpr (kKind == PairKind::kBoxAndCircle || kKind == PairKind::kPolygonAndCircle) {
+    bits.rolling =
+        get_lane_bits(mask_and(mask_and(has_static_body, manifold.distance < kTouchDistance),
+                               abs(b.motion.x) + abs(b.motion.y) > kDepartureSpeedMin));
   }
   return bits;
 }
@@ -310,7 +304,7 @@ HWY_INLINE ManifoldBatch sweep_shapes(const State& state, SideBatch& a, SideBatc
   const SweptPath path_b(b);
   const Fixed tolerance =
       kPointCount == 1 && has_precise_grazing(state) ? kGrazingSweepTolerance : kSweepTolerance;
-  const IntVector turn = sum_outline_turns<kKind>(state, path_a, path_b);
+  const IntVector turn = sum_outline_turns<kKind>(path_a, path_b);
   const Mask is_spinning = turn > kAdvanceTurnMax;
   const IntVector advance_max = compute_fraction(kAdvanceTurnMax, turn);
   // Eight more per radian, half of which are for the corners that nearly touch.
@@ -357,7 +351,7 @@ HWY_INLINE ManifoldBatch sweep_shapes(const State& state, SideBatch& a, SideBatc
 bool is_exact_impact(const State& state, const Workspace& workspace,
                      ContactGraph::Contact contact) {
   constexpr uint32_t kAwakeJointCountMax = 16;
-  if (is_small_experiment(state) || workspace.mechanism_selector.is_in_small_island(contact)) {
+  if (workspace.mechanism_selector.is_in_small_island(contact)) {
     return true;
   }
   const auto has_joint = [&](BodyIndex index) {
@@ -543,15 +537,13 @@ HWY_EXPORT(sweep_all_pairs);
 HWY_EXPORT(refine_manifolds);
 HWY_EXPORT(sweep_any_pair);
 
-void mark_open_contact(const State& state, ContactGraph& graph, uint32_t contact_index) {
+void mark_open_contact(ContactGraph& graph, uint32_t contact_index) {
   const auto kind = static_cast<PairKind>(graph.get_contacts()[contact_index].pair_kind);
   Manifold& manifold = graph.get_manifolds()[contact_index];
   // Rounding leaves such an overlap between bodies that only touch.
   constexpr Fixed kRoundingOverlapMax = 8;
-  const Fixed separation_min =
-      get_rules(state.version).has_mechanism_solver ? -kRoundingOverlapMax : 0;
-  if (manifold.first_point.separation >= separation_min &&
-      (get_point_count(kind) == 1 || manifold.second_point.separation >= separation_min)) {
+  if (manifold.first_point.separation >= -kRoundingOverlapMax &&
+      (get_point_count(kind) == 1 || manifold.second_point.separation >= -kRoundingOverlapMax)) {
     manifold.first_point.is_exact_impact = 1;
   }
 }
@@ -598,12 +590,6 @@ void mark_landings(const State& state, Workspace& workspace) {
   });
 }
 
-void mark_open_contacts(const State& state, ContactGraph& graph) {
-  for (uint32_t index = 0; is_small_experiment(state) && index < state.contact_count; ++index) {
-    mark_open_contact(state, graph, index);
-  }
-}
-
 }  // namespace
 
 PairSweep sweep_pair(const State& state, PairKind kind, const Pair& pair,
@@ -619,21 +605,17 @@ void refine_contacts(const State& state, Workspace& workspace) {
     HWY_DYNAMIC_DISPATCH(refine_manifolds)(state, workspace.mechanism_selector, workspace.graph);
   }
   for (const uint32_t index : workspace.mechanism_selector.get_small_island_contacts()) {
-    mark_open_contact(state, workspace.graph, index);
+    mark_open_contact(workspace.graph, index);
   }
 }
 
 void sweep_contacts(const State& state, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(sweep_all_pairs)(state, workspace);
-  if (get_rules(state.version).has_mechanism_solver && state.settings.gravity != Vector2{}) {
+  if (state.settings.gravity != Vector2{}) {
     mark_landings(state, workspace);
   }
   for (std::vector<uint32_t>& contact_indices : workspace.closing_contacts) {
     contact_indices.clear();
-  }
-  if (const Rules rules = get_rules(state.version);
-      rules.has_impact_solver && !rules.has_mechanism_solver) {
-    mark_open_contacts(state, workspace.graph);
   }
 }
 

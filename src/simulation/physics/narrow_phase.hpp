@@ -25,7 +25,7 @@ void refine_contacts(const State& state, Workspace& workspace);
 
 /// Selects ImpactSolver for the contact if it is open, even if it approaches too slowly for a
 /// sweep.
-void mark_open_contact(const State& state, ContactGraph& graph, uint32_t contact_index);
+void mark_open_contact(ContactGraph& graph, uint32_t contact_index);
 
 struct PairSweep {
   /// Its separations are as of the start of the sweep.

@@ -23,7 +23,7 @@ struct Ray {
   /// Q1.30.
   Vector2 direction;
   Fixed length = 0;
-  /// Under Rules::has_watertight_rays, the ray hits a body that it misses by at most this.
+  /// The ray hits a body that it misses by at most this.
   Fixed margin = kSensorMargin;
 };
 
@@ -87,7 +87,7 @@ std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& pol
 }
 
 std::optional<Intersection> intersect_body(const State& state, BodyIndex index, const Ray& ray) {
-  const Fixed margin = get_rules(state.version).has_watertight_rays ? ray.margin : 0;
+  const Fixed margin = ray.margin;
   const Body& body = state.bodies[index];
   const Vector2 origin = ray.origin - body.transform.position;
   const Vector2 half_extents = body.extent.half_extents;
@@ -159,12 +159,9 @@ void stop_at_static_body(State& state, const Workspace::Sweep& sweep, QueryBudge
   const Vector2 direction = normalize(position - start);
   const Ray ray{start, direction, project(position - start, direction) + clearance, kCenterMargin};
   std::span<uint16_t> obstacles = *candidates;
-  if (get_rules(state.version).has_watertight_rays) {
-    const auto removed = std::ranges::remove_if(obstacles, [&](BodyIndex index) {
-      return is_collision_disabled(state, sweep.index, index);
-    });
-    obstacles = obstacles.first(obstacles.size() - removed.size());
-  }
+  const auto removed = std::ranges::remove_if(
+      obstacles, [&](BodyIndex index) { return is_collision_disabled(state, sweep.index, index); });
+  obstacles = obstacles.first(obstacles.size() - removed.size());
   if (const auto hit = find_nearest_hit(state, obstacles, ray)) {
     position = compute_point(ray, std::max(hit->distance - clearance, 0));
     position = {clamp_magnitude(position.x, kCoordinateMax),

@@ -126,12 +126,12 @@ void put_body_to_sleep(State& state, BodyIndex index, BodyIndex next_in_island) 
   });
 }
 
-bool put_islands_to_sleep(State& state, Workspace& workspace) {
+void put_islands_to_sleep(State& state, Workspace& workspace) {
   BodyPartition& islands = workspace.partition;
   thread_local std::array<uint16_t, kBodyCountMax> previous_members;
   const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
   if (!reset_islands(state, bodies, islands)) {
-    return false;
+    return;
   }
   for (const ContactGraph::Contact& contact : workspace.graph.get_contacts()) {
     unite_islands(state, contact.index_a, contact.index_b, islands);
@@ -139,27 +139,23 @@ bool put_islands_to_sleep(State& state, Workspace& workspace) {
   state.awake_joints.for_each([&](uint32_t joint_index) {
     const auto [index_a, index_b] = state.joints[joint_index].body_indices;
     unite_islands(state, index_a, index_b, islands);
-    if (get_rules(state.version).has_awake_motors &&
-        is_motor_running(state.joints[joint_index].definition)) {
+    if (is_motor_running(state.joints[joint_index].definition)) {
       islands.unite(state.awake_bodies.contains(index_a) ? index_a : index_b, kRestlessRoot);
     }
   });
   // Without gravity the two bounds are equal.
-  if (get_rules(state.version).has_exact_rest && state.settings.gravity != Vector2{}) {
+  if (state.settings.gravity != Vector2{}) {
     keep_moving_islands_awake(state, bodies, workspace);
   }
   // Each member links to the next lower one, and the lowest to the root.
   for (const BodyIndex index : bodies) {
     previous_members[index] = index;
   }
-  bool has_sleeper = false;
   for (const BodyIndex index : bodies) {
     if (const uint32_t root = islands.find_root(index); root != kRestlessRoot) {
       put_body_to_sleep(state, index, std::exchange(previous_members[root], index));
-      has_sleeper = true;
     }
   }
-  return has_sleeper;
 }
 
 }  // namespace tickarena::physics

@@ -16,7 +16,7 @@ void wake_region(State& state, const Box& box);
 /// Puts the awake body to sleep and links it to `next_in_island`.
 void put_body_to_sleep(State& state, BodyIndex index, BodyIndex next_in_island);
 
-/// Puts each island whose bodies have all rested to sleep. Returns true if there was one.
-bool put_islands_to_sleep(State& state, Workspace& workspace);
+/// Puts each island whose bodies have all rested to sleep.
+void put_islands_to_sleep(State& state, Workspace& workspace);
 
 }  // namespace tickarena::physics

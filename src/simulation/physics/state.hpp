@@ -10,7 +10,6 @@
 #include "simulation/physics/id_table.hpp"
 #include "simulation/physics/key_set.hpp"
 #include "simulation/physics/parameters.hpp"
-#include "simulation/physics/rules.hpp"
 
 /// The data of an engine. Fields marked "derived" are recomputed on load; all others are saved and
 /// hashed. The kernels load each struct of four 32-bit fields as one row.
@@ -55,8 +54,7 @@ struct Activity {
   Fixed spin_change = 0;
   /// Consecutive slow steps, at most kRestStepCount.
   uint8_t rest_step_count = 0;
-  /// The same by the stricter bound that applies outside piles. Like the next field, it is zero
-  /// without Rules::has_exact_rest.
+  /// The same by the stricter bound that applies outside piles.
   uint8_t strict_rest_step_count = 0;
   /// 1/64 of the greatest speed since the body woke or its velocity was set, as a Fixed that
   /// saturates.
@@ -188,9 +186,7 @@ struct JointConstants {
   /// The Q1.30 direction of a linear constraint, fixed to body A or to body B.
   Vector2 axis;
   bool is_axis_on_b = false;
-  int32_t motor_impulse_max = 0;
-  /// Replaces it under Rules::has_force_dither.
-  Precise precise_motor_impulse_max = 0;
+  Precise motor_impulse_max = 0;
   /// The definition's values, in m/s and m.
   Fixed motor_speed = 0;
   Fixed lower_limit = 0;
@@ -257,7 +253,7 @@ struct alignas(64) State {
   BodySet unpaired_bodies;
   /// Indices whose pairs belong to a removed or relocated body. The next step deletes those pairs.
   BodySet vacated_indices;
-  /// Bodies that lay in a pile at the upgrade to Rules::has_contact_iterations, and have been slow
+  /// Bodies that lay in a pile at an upgrade from engine version 1 or 2, and have been slow
   /// since. Their overlaps are those of soft contacts, so stiff ones would lift the pile.
   BodySet soft_bodies;
   /// Derived.
@@ -268,12 +264,9 @@ struct alignas(64) State {
 /// the values of `substep`. Added before rounding, it makes a fraction of a unit count on average.
 inline int32_t compute_dither(const State& state, int substep = 0) {
   constexpr uint32_t kGoldenRatio = 0x9E3779B9;
-  return get_rules(state.version).has_dither
-             ? (static_cast<int32_t>(state.step_count * kGoldenRatio +
-                                     uint64_t{kQuarterTurn} * substep) /
-                4) |
-                   1
-             : 0;
+  return (static_cast<int32_t>(state.step_count * kGoldenRatio + uint64_t{kQuarterTurn} * substep) /
+          4) |
+         1;
 }
 
 }  // namespace tickarena::physics

@@ -36,7 +36,6 @@ template <typename Visitor>
   visit("velocity_change.x", body.activity.velocity_change.x);
   visit("velocity_change.y", body.activity.velocity_change.y);
   visit("spin_change", body.activity.spin_change);
-  // One field, because the position of each later field is part of the hash of version 1.
   visit("rest_state", body.activity.rest_step_count |
                           uint32_t{body.activity.strict_rest_step_count} << 8 |
                           uint32_t{body.activity.negligible_speed} << 16);

@@ -98,7 +98,7 @@ uint64_t hash_state(const State& state) {
   visit_engine_fields(state, engine_hasher);
   uint64_t hash =
       engine_hasher.get_hash() + state.resting_hash + hash_scrub_window(state, state.step_count);
-  if (get_rules(state.version).has_complete_hash && !state.bodies.empty()) {
+  if (!state.bodies.empty()) {
     // Two replicas that have displaced one sleeping body differently could otherwise agree that it
     // is absent from a collision or a ray.
     static_assert(std::has_unique_object_representations_v<Body>);

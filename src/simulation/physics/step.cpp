@@ -13,10 +13,8 @@
 namespace tickarena::physics {
 namespace {
 
-/// Steps between two searches for islands that may sleep.
+/// Steps between two searches for islands that may sleep, and two deletions of separated pairs.
 constexpr uint32_t kSleepPeriod = 4;
-/// Steps between two deletions of pairs whose boxes have separated. A multiple of kSleepPeriod.
-constexpr uint32_t kPrunePeriod = 8;
 
 void list_awake_bodies(State& state) {
   grow_to(state.moved_bodies, state.awake_bodies.count() + kLaneCountMax);
@@ -42,9 +40,7 @@ void build_contact_graph(State& state, Workspace& workspace) {
   }
   state.unpaired_bodies = search.deferred_bodies;
   state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
-  if (get_rules(state.version).has_motion_clamp) {
-    workspace.motion_clamp.record_overlaps(graph);
-  }
+  workspace.motion_clamp.record_overlaps(graph);
   workspace.island_table.find_impacts(state, workspace);
   workspace.mechanism_selector.classify_islands(state, workspace);
   sweep_contacts(state, workspace);
@@ -58,25 +54,9 @@ void build_contact_graph(State& state, Workspace& workspace) {
 }
 
 void record_start_poses(const State& state, Workspace& workspace) {
-  if (get_rules(state.version).has_motion_clamp) {
-    for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
-      const Body& body = state.bodies[index];
-      workspace.start_poses[index] = {body.transform.position, body.motion.angle};
-    }
-  }
-  state.awake_joints.for_each([&](uint32_t joint_index) {
-    for (const BodyIndex index : state.joints[joint_index].body_indices) {
-      const Body& body = state.bodies[index];
-      workspace.start_poses[index] = {body.transform.position, body.motion.angle};
-    }
-  });
-}
-
-void apply_bounces(const State& state, Workspace& workspace) {
-  if (workspace.has_restitution && !get_rules(state.version).has_impact_solver) {
-    toggle_warm_start_tracking(state, workspace);
-    bounce_contacts(state.settings, workspace);
-    toggle_warm_start_tracking(state, workspace);
+  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+    const Body& body = state.bodies[index];
+    workspace.start_poses[index] = {body.transform.position, body.motion.angle};
   }
 }
 
@@ -94,7 +74,6 @@ void move_bodies(State& state, Workspace& workspace, int substep) {
   if (is_final || workspace.joint_batch_count != 0) {
     update_transforms(state, workspace, is_final);
   }
-  apply_bounces(state, workspace);
   update_joint_rows(state, workspace);
   mechanisms.move_mechanisms(state, workspace, substep);
   if (is_final && mechanisms.has_mechanisms()) {
@@ -114,7 +93,6 @@ void solve_constraints(State& state, Workspace& workspace) {
   workspace.contact_refresher.begin_step();
   record_start_poses(state, workspace);
   begin_integration(state, workspace);
-  apply_bounces(state, workspace);
   for (int substep = 0; substep < kSubstepCount; ++substep) {
     begin_substep(state, workspace, substep == 0);
     if (substep == 0) {
@@ -129,8 +107,7 @@ void solve_constraints(State& state, Workspace& workspace) {
     move_bodies(state, workspace, substep);
     solve_joints(workspace, SolverPass::kRelax);
     workspace.joint_block_solver.solve_block(state, workspace, /*corrects_errors=*/false);
-    solve_contacts(state, workspace,
-                   substep == kSubstepCount - 1 ? SolverPass::kFinalRelax : SolverPass::kRelax);
+    solve_contacts(state, workspace, SolverPass::kRelax);
     workspace.energy_limiter.limit_energies(state, workspace);
     if (mechanisms.has_mechanisms()) {
       // The kernels may take over, so their warm start must stay that of their own impulses.
@@ -173,13 +150,10 @@ void Engine::step() {
     list_awake_bodies(state);
   }
   stop_at_static_bodies(state, workspace.sweeps);
-  if (get_rules(state.version).has_motion_clamp) {
-    workspace.motion_clamp.clamp_motions(state, workspace);
-  }
+  workspace.motion_clamp.clamp_motions(state, workspace);
   // Pruning decides the order of later pairs, so its time must not depend on a distant island.
-  if (state.step_count % kSleepPeriod == 0 &&
-      (put_islands_to_sleep(state, workspace) || state.step_count % kPrunePeriod == 0 ||
-       get_rules(state.version).has_island_table)) {
+  if (state.step_count % kSleepPeriod == 0) {
+    put_islands_to_sleep(state, workspace);
     prune_pairs(state);
   }
   workspace.graph.clear(get_moved_bodies());

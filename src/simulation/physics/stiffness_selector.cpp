@@ -28,26 +28,6 @@ bool has_soft_overlap(const State& state, ContactGraph::Contact contact) {
 
 }  // namespace
 
-void select_soft_bodies(State& state) {
-  if (state.settings.gravity == Vector2{}) {
-    return;
-  }
-  state.sleeping_bodies.for_each([&](BodyIndex index) {
-    if (state.properties[index].next_in_island != index) {
-      state.soft_bodies.insert(index);
-    }
-  });
-  for (const PairList& list : state.pair_lists) {
-    for (const Pair& pair : list.pairs) {
-      if (std::ranges::max(pair.normal_impulses) > 0 && state.awake_bodies.contains(pair.index_a) &&
-          state.awake_bodies.contains(pair.index_b)) {
-        state.soft_bodies.insert(pair.index_a);
-        state.soft_bodies.insert(pair.index_b);
-      }
-    }
-  }
-}
-
 void update_soft_bodies(State& state) {
   constexpr int64_t kSoftBodySpeedMax = to_fixed(1);
   state.soft_bodies.for_each([&](BodyIndex index) {
@@ -56,61 +36,6 @@ void update_soft_bodies(State& state) {
       state.soft_bodies.erase(index);
     }
   });
-}
-
-StiffnessSelector::StiffnessSelector() {
-  roots_.reserve(kBodyCountMax);
-}
-
-void StiffnessSelector::measure_islands(const State& state, Workspace& workspace) {
-  const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
-  for (const BodyIndex index : bodies) {
-    islands_[index] = {};
-  }
-  const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
-  grow_to(contact_roots_, contacts.size());
-  for (uint32_t index = 0; index < contacts.size(); ++index) {
-    const ContactGraph::Contact contact = contacts[index];
-    const PairMaterial& material =
-        state.pair_lists[contact.pair_kind].materials[contact.pair_index];
-    contact_roots_[index] =
-        workspace.partition.find_root(material.share_a == 0 ? contact.index_b : contact.index_a);
-    Island& island = islands_[contact_roots_[index]];
-    ++island.contact_count;
-    island.has_kinematic_body |=
-        material.immovable_mask != 0 &&
-        state.properties[material.share_a == 0 ? contact.index_a : contact.index_b].type ==
-            BodyType::kKinematic;
-    island.is_coupled |= material.immovable_mask == 0;
-  }
-  roots_.clear();
-  for (const BodyIndex index : bodies) {
-    Island& island = islands_[index];
-    island.is_coupled &= island.contact_count > 1;
-    if (island.is_coupled && !island.has_kinematic_body) {
-      roots_.push_back(index);
-    }
-  }
-}
-
-void StiffnessSelector::divide_budget(const State& state) {
-  std::ranges::sort(roots_, {},
-                    [&](uint16_t root) { return std::pair(islands_[root].contact_count, root); });
-  int64_t budget = kStiffnessBudget;
-  int64_t island_count = std::ssize(roots_);
-  for (const BodyIndex root : roots_) {
-    Island& island = islands_[root];
-    const int64_t contact_count = island.contact_count;
-    // Without weights, a few bodies need only a few iterations.
-    const int64_t factor_max = is_damped_floor(state)
-                                   ? std::min<int64_t>(2 * contact_count, kStiffnessFactorMax)
-                                   : kStiffnessFactorMax;
-    const int64_t share =
-        std::clamp(budget / island_count--, contact_count, factor_max * contact_count);
-    budget -= share;
-    island.stiffness = {.compliance = narrow(kUnitOne * contact_count / share),
-                        .iteration_count = narrow((share + contact_count - 1) / contact_count)};
-  }
 }
 
 void StiffnessSelector::sort_contacts(uint32_t contact_count) {
@@ -140,8 +65,9 @@ void StiffnessSelector::sort_contacts(uint32_t contact_count) {
   order_ = std::span(order_storage_).first(contact_count);
 }
 
-void StiffnessSelector::select_local_factors(const State& state, const Workspace& workspace) {
+void StiffnessSelector::select_factors(const State& state, const Workspace& workspace) {
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
+  grow_to(contacts_, contacts.size());
   const bool is_damped = is_damped_floor(state);
   const bool has_soft_bodies = !state.soft_bodies.is_empty();
   const bool has_joints = !state.awake_joints.is_empty();
@@ -162,54 +88,22 @@ void StiffnessSelector::select_local_factors(const State& state, const Workspace
       const int64_t count = island.contact_count;
       const int64_t factor_max =
           is_damped ? std::min<int64_t>(2 * count, kStiffnessFactorMax) : kStiffnessFactorMax;
-      const int64_t share = get_rules(state.version).has_island_budgets
-                                ? factor_max * count
-                                : std::clamp(kStiffnessBudget, count, factor_max * count);
+      const int64_t share = std::clamp(kStiffnessBudget, count, factor_max * count);
       stiffness.iteration_count = narrow((share + count - 1) / count);
       if (!has_soft_bodies || !has_soft_overlap(state, contacts[index])) {
         stiffness.compliance = narrow(kUnitOne * count / share);
       }
     }
   }
-}
-
-void StiffnessSelector::select_factors(const State& state, Workspace& workspace) {
-  const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
-  const auto contact_count = static_cast<uint32_t>(contacts.size());
-  grow_to(contacts_, contact_count);
-  if (get_rules(state.version).has_island_table) {
-    select_local_factors(state, workspace);
-  } else if (get_rules(state.version).has_contact_iterations) {
-    measure_islands(state, workspace);
-    divide_budget(state);
-    const bool has_soft_bodies = !state.soft_bodies.is_empty();
-    const bool has_joints = !state.awake_joints.is_empty();
-    for (uint32_t index = 0; index < contact_count; ++index) {
-      contacts_[index] = has_joints && has_jointed_body(state, contacts[index])
-                             ? Stiffness{}
-                             : islands_[contact_roots_[index]].stiffness;
-      if (has_soft_bodies && has_soft_overlap(state, contacts[index])) {
-        contacts_[index].compliance = kUnitOne;
-      }
-    }
-  } else {
-    std::fill_n(contacts_.begin(), contact_count, Stiffness{});
-  }
-  sort_contacts(contact_count);
+  sort_contacts(static_cast<uint32_t>(contacts.size()));
 }
 
 void StiffnessSelector::limit_warm_start(State& state, const Workspace& workspace) const {
   // The weight of 384 times the pair's reduced mass at 10 m/s^2.
   constexpr int64_t kWarmStartImpulseMax = to_q<kImpulseFractionBits>(16);
-  if (!get_rules(state.version).has_contact_iterations) {
-    return;
-  }
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
-  const bool has_island_table = get_rules(state.version).has_island_table;
   for (uint32_t index = 0; index < contacts.size(); ++index) {
-    if (has_island_table
-            ? (workspace.island_table.get_island(index).flags & IslandTable::kHasKinematicBody) == 0
-            : !islands_[contact_roots_[index]].has_kinematic_body) {
+    if ((workspace.island_table.get_island(index).flags & IslandTable::kHasKinematicBody) == 0) {
       continue;
     }
     Pair& pair = state.pair_lists[contacts[index].pair_kind].pairs[contacts[index].pair_index];

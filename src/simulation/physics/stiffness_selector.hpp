@@ -15,8 +15,6 @@ inline constexpr int32_t kStiffnessFactorMax = 16;
 /// The sum of the stiffness factors of a step's coupled contacts, unless there are more of those.
 inline constexpr int64_t kStiffnessBudget = 32'768;
 
-/// Fills State::soft_bodies with the bodies of all piles under gravity.
-void select_soft_bodies(State& state);
 /// Removes the bodies that exceed 1 m/s from State::soft_bodies.
 void update_soft_bodies(State& state);
 
@@ -27,10 +25,8 @@ void update_soft_bodies(State& state);
 /// so gradually, because a sudden rise of the stiffness would throw a load upward.
 class StiffnessSelector {
  public:
-  StiffnessSelector();
-
   /// Follows MechanismSelector::classify_islands(), and precedes ContactGraph::build_groups().
-  void select_factors(const State& state, Workspace& workspace);
+  void select_factors(const State& state, const Workspace& workspace);
 
   /// Follows the first select_factors() of a step. Limits the warm start in the islands that touch
   /// a kinematic body: the impulses of a jam would eject a body as soon as one of them is missing.
@@ -55,29 +51,9 @@ class StiffnessSelector {
     int32_t iteration_count = 1;
   };
 
-  struct Island {
-    uint32_t contact_count = 0;
-    /// It has several contacts, of which one is between two dynamic bodies.
-    bool is_coupled = false;
-    /// Such a body has unlimited force, so stiff contacts would eject the bodies that it jams.
-    bool has_kinematic_body = false;
-    Stiffness stiffness;
-  };
-
-  /// Fills `islands_`, `contact_roots_` and `roots_`.
-  void measure_islands(const State& state, Workspace& workspace);
-  /// Sets Island::stiffness for `roots_`.
-  void divide_budget(const State& state);
-  /// Replaces both under Rules::has_island_table. Each island has the whole kStiffnessBudget.
-  void select_local_factors(const State& state, const Workspace& workspace);
   void sort_contacts(uint32_t contact_count);
 
-  /// By the root in Workspace::partition.
-  std::vector<Island> islands_ = std::vector<Island>(kBodyCountMax);
-  /// Of the coupled islands.
-  std::vector<uint16_t> roots_;
-  /// By contact index, like the next field.
-  std::vector<uint16_t> contact_roots_;
+  /// By contact index.
   std::vector<Stiffness> contacts_;
   std::vector<uint32_t> order_storage_;
   std::span<const uint32_t> order_;

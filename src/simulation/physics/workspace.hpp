@@ -54,9 +54,9 @@ struct Workspace {
   std::vector<SolverBody> solver_bodies = std::vector<SolverBody>(kBodyCountMax);
   /// Like `solver_bodies`, but used only while `has_impacts` is set.
   std::vector<ImpactBody> impact_bodies = std::vector<ImpactBody>(kBodyCountMax);
-  /// By body index, the pose at the start of the step of each awake body with a joint, or with a
-  /// contact that has MechanismRow::substep_geometries. Under Rules::has_ordered_impacts, other
-  /// bodies keep that pose until the last substep.
+  /// By body index, the pose of each awake body at the start of the step. A body without joints
+  /// keeps
+  /// that pose in State::bodies until the last substep.
   std::vector<Pose> start_poses = std::vector<Pose>(kBodyCountMax);
   IslandTable island_table;
   IslandProjector island_projector;
@@ -91,8 +91,7 @@ struct Workspace {
   std::vector<uint32_t> joint_lanes = std::vector<uint32_t>(kJointCountMax);
   /// The bodies of awake springs and running motors. Valid unless `joint_batch_count` is zero.
   BodySet powered_bodies;
-  bool has_restitution = false;
-  /// `has_restitution` under Rules::has_impact_solver, or the step has mechanisms or islands of
+  /// A contact has restitution or an exact impact, or the step has mechanisms or islands of
   /// `energy_limiter`.
   bool has_impacts = false;
   /// Selects the vector width, and so the layout, of `joint_batches`.
