@@ -9,6 +9,13 @@ namespace tickarena::physics {
 void ContactGraph::reserve(uint32_t count) {
   grow_to(contacts_, contact_count_ + count);
   grow_to(manifolds_, contact_count_ + count + 1);
+  grow_to(start_manifolds_, contact_count_ + count);
+  grow_to(next_links_, size_t{2} * (contact_count_ + count + 1));
+}
+
+void ContactGraph::save_start_manifold(uint32_t contact_index) {
+  start_manifolds_[contact_index] = manifolds_[contact_index];
+  midstep_contacts_.insert(contact_index);
 }
 
 uint32_t ContactGraph::assign_overflow_color(const Pair& pair, int32_t share_a) {
@@ -24,7 +31,8 @@ uint32_t ContactGraph::assign_overflow_color(const Pair& pair, int32_t share_a) 
   return color;
 }
 
-void ContactGraph::build_groups(std::span<const uint32_t> order) {
+std::span<const ContactGraph::Group> ContactGraph::build_groups(std::span<const uint16_t> order) {
+  groups_.clear();
   grow_to(sorted_contact_indices_, contact_count_);
   groups_.reserve(group_sizes_.size());
   // Each size becomes the offset at which the group's next contact is written.
@@ -37,7 +45,7 @@ void ContactGraph::build_groups(std::span<const uint32_t> order) {
       const uint32_t two_point_count = sizes[0] + sizes[1];
       if (const uint32_t size = two_point_count + sizes[2] + sizes[3]; size != 0) {
         groups_.push_back(
-            {two_point_count, std::span(sorted_contact_indices_).subspan(offset, size)});
+            {color, two_point_count, std::span(sorted_contact_indices_).subspan(offset, size)});
         for (uint32_t& bucket_size : sizes) {
           offset += std::exchange(bucket_size, offset);
         }
@@ -49,33 +57,24 @@ void ContactGraph::build_groups(std::span<const uint32_t> order) {
   const size_t solved_group_count = groups_.size();
   add_groups(kUnsolvedColor, kUnsolvedColor + 1);
   groups_.resize(solved_group_count);
-  for (const uint32_t index : order) {
+  for (const uint16_t index : order) {
     sorted_contact_indices_[group_sizes_[contacts_[index].group_index]++] = index;
   }
-}
-
-void ContactGraph::clear_groups() {
   std::fill_n(group_sizes_.begin(), size_t{kBucketsPerColor} * used_overflow_color_count_, 0);
   std::fill(group_sizes_.begin() + ptrdiff_t{kBucketsPerColor} * kOverflowColorCount,
             group_sizes_.end(), 0);
-  groups_.clear();
-}
-
-void ContactGraph::dissolve_groups() {
-  clear_groups();
-  for (const Contact contact : get_contacts()) {
-    ++group_sizes_[contact.group_index];
-  }
+  return groups_;
 }
 
 void ContactGraph::clear(std::span<const BodyIndex> awake_bodies) {
   for (const BodyIndex index : awake_bodies) {
     used_colors_[index] = 0;
+    first_links_[index] = 0;
   }
   if (used_overflow_color_count_ != 0) {
     std::fill(next_overflow_colors_.begin(), next_overflow_colors_.end(), 0);
   }
-  clear_groups();
+  midstep_contacts_.clear();
   used_overflow_color_count_ = 0;
   contact_count_ = 0;
 }

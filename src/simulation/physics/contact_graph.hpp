@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "simulation/physics/state.hpp"
@@ -18,6 +19,9 @@ inline constexpr Fixed kSeparationMax = to_fixed(6);
 
 /// The initial capacity of each list that selects some contacts of a step.
 inline constexpr size_t kContactListCapacity = 1024;
+
+/// Indices into ContactGraph::get_contacts().
+using ContactSet = BitSet<kPairCountMax>;
 
 /// The geometry of a contact. The tangent is the normal rotated by a quarter turn. Both points lie
 /// on one line, so one friction constraint serves them; they are ordered along the tangent, so an
@@ -64,10 +68,12 @@ class ContactGraph {
 
   /// The contacts of one color.
   struct Group {
+    /// Lower colors are solved first.
+    uint32_t color;
     /// The first contacts have two points, and the others one.
     uint32_t two_point_count;
     /// Indices into get_contacts().
-    std::span<const uint32_t> contact_indices;
+    std::span<const uint16_t> contact_indices;
   };
 
   /// Ensures room for `count` more contacts and for one manifold that is never read.
@@ -98,14 +104,15 @@ class ContactGraph {
     ++group_sizes_[group_index];
     contacts_[contact_count_] = {pair.index_a, pair.index_b, static_cast<uint16_t>(pair_index),
                                  static_cast<uint16_t>(group_index), static_cast<uint16_t>(kind)};
+    const uint32_t link = 2 * (contact_count_ + 1);
+    next_links_[link] = std::exchange(first_links_[pair.index_a], link & mask_a);
+    next_links_[link + 1] = std::exchange(first_links_[pair.index_b], (link + 1) & mask_b);
     return contact_count_++;
   }
 
-  /// Sorts the contacts into groups. Call it after the last add_contact() of a step. `order`
-  /// has the index of every contact, and affects only which ones share a batch.
-  void build_groups(std::span<const uint32_t> order);
-  /// Undoes build_groups(), so that more contacts can be added.
-  void dissolve_groups();
+  /// Returns the non-empty groups of the contacts that were added since the last call, by ascending
+  /// color. `order` has the index of each of those, and affects only which ones share a batch.
+  std::span<const Group> build_groups(std::span<const uint16_t> order);
 
   /// `awake_bodies` must include every dynamic body that has a contact.
   void clear(std::span<const BodyIndex> awake_bodies);
@@ -122,8 +129,34 @@ class ContactGraph {
     return std::span(contacts_).first(contact_count_);
   }
   [[nodiscard]] std::span<Manifold> get_manifolds() { return manifolds_; }
-  /// Returns the non-empty groups in the order of solving.
-  [[nodiscard]] std::span<const Group> get_groups() const { return groups_; }
+  [[nodiscard]] std::span<const Manifold> get_manifolds() const { return manifolds_; }
+
+  /// Visits the contact indices of a dynamic body in descending order.
+  template <typename Visitor>
+  void for_each_contact(BodyIndex index, const Visitor& visit) const {
+    for (uint32_t link = first_links_[index]; link != 0; link = next_links_[link]) {
+      visit(link / 2 - 1);
+    }
+  }
+
+  /// Returns false for a contact that has found no color.
+  [[nodiscard]] bool is_solved(uint32_t contact_index) const {
+    return contacts_[contact_index].group_index < kBucketsPerColor * kUnsolvedColor;
+  }
+
+  /// Keeps a copy of the contact's manifold, which is about to get the geometry of the middle of
+  /// the step.
+  void save_start_manifold(uint32_t contact_index);
+  /// Returns that copy, or else the manifold.
+  [[nodiscard]] const Manifold& get_start_manifold(uint32_t contact_index) const {
+    return (midstep_contacts_.contains(contact_index) ? start_manifolds_
+                                                      : manifolds_)[contact_index];
+  }
+  /// Also discards that copy.
+  void replace_manifold(uint32_t contact_index, const Manifold& manifold) {
+    manifolds_[contact_index] = manifold;
+    midstep_contacts_.erase(contact_index);
+  }
 
  private:
   /// Colors for the contacts of bodies that have used all 32 regular ones. A contact that finds
@@ -136,19 +169,38 @@ class ContactGraph {
   static constexpr uint32_t kBucketsPerColor = 4;
 
   uint32_t assign_overflow_color(const Pair& pair, int32_t share_a);
-  void clear_groups();
 
   std::vector<Contact> contacts_;
   std::vector<Manifold> manifolds_;
   uint32_t contact_count_ = 0;
+  /// Valid for `midstep_contacts_`.
+  std::vector<Manifold> start_manifolds_;
+  ContactSet midstep_contacts_;
+  /// The contact list of each dynamic body. A link is 2 * (contact index + 1) + side, or 0 at the
+  /// end.
+  std::vector<uint32_t> first_links_ = std::vector<uint32_t>(kBodyCountMax);
+  std::vector<uint32_t> next_links_;
   /// Padded, so that a kernel can load each element as the start of a row of four.
   std::vector<uint32_t> used_colors_ = std::vector<uint32_t>(kBodyCountMax + 3);
   std::vector<uint16_t> next_overflow_colors_ = std::vector<uint16_t>(kBodyCountMax);
   uint32_t used_overflow_color_count_ = 0;
   std::array<uint32_t, size_t{kBucketsPerColor} * (kUnsolvedColor + 1)> group_sizes_{};
-  std::vector<uint32_t> sorted_contact_indices_;
+  std::vector<uint16_t> sorted_contact_indices_;
   std::vector<Group> groups_;
 };
+
+inline const PairMaterial& get_material(const State& state, ContactGraph::Contact contact) {
+  return state.pair_lists[contact.pair_kind].materials[contact.pair_index];
+}
+
+/// Returns true if one of the contact's dynamic bodies has a joint.
+inline bool has_jointed_body(const State& state, ContactGraph::Contact contact) {
+  const auto is_jointed = [&](BodyIndex index) {
+    const BodyProperties& properties = state.properties[index];
+    return properties.type == BodyType::kDynamic && properties.joint_count != 0;
+  };
+  return is_jointed(contact.index_a) || is_jointed(contact.index_b);
+}
 
 inline Fixed get_least_separation(ContactGraph::Contact contact, const Manifold& manifold) {
   return get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1

@@ -1,12 +1,14 @@
 #include "simulation/physics/contact_refresher.hpp"
 
 #include <cstdlib>
-#include <tuple>
 #include <utility>
 
 #include "simulation/physics/bodies.hpp"
+#include "simulation/physics/contact_batches.hpp"
 #include "simulation/physics/integrator.hpp"
 #include "simulation/physics/joint_solver.hpp"
+#include "simulation/physics/joints.hpp"
+#include "simulation/physics/method_selector.hpp"
 #include "simulation/physics/narrow_phase.hpp"
 #include "simulation/physics/pairs.hpp"
 #include "simulation/physics/sleep.hpp"
@@ -14,12 +16,10 @@
 namespace tickarena::physics {
 namespace {
 
-/// The work of one step, in preparations of one contact.
+/// The work of one island in one step, in preparations of one contact.
 constexpr int64_t kRefreshBudget = 49'152;
 constexpr int64_t kSweepCost = 16;
 constexpr int64_t kPreparationCost = 128;
-/// A search examines this many pairs, contacts or bodies in the time of one preparation.
-constexpr int64_t kElementsPerPreparation = 16;
 
 /// Returns the distance by which the `displacements` of bodies A and B widen the gap at `point`.
 int64_t compute_opening(const Manifold& manifold, const Manifold::Point& point,
@@ -87,17 +87,16 @@ struct Prediction {
   Twist displacement;
 };
 
-/// Returns the body, which began the step at `start`, as of `delay` substeps after its present
-/// displacement.
+/// Returns the body as of `delay` substeps after its present displacement.
 Prediction predict_body(const State& state, const Workspace& workspace, BodyIndex index,
-                        const Pose& start, Fixed delay) {
+                        Fixed delay) {
   Prediction prediction{state.bodies[index], {}};
   if (!state.awake_bodies.contains(index)) {
     return prediction;
   }
   Body& body = prediction.body;
   prediction.displacement = predict_displacement(workspace, index, delay);
-  displace_body(start, prediction.displacement, body);
+  displace_body(workspace.start_poses[index], prediction.displacement, body);
   const Twist& velocity = workspace.impact_bodies[index].velocity;
   body.motion = {{clamp_magnitude(velocity.linear.x, kSpeedMax),
                   clamp_magnitude(velocity.linear.y, kSpeedMax)},
@@ -108,9 +107,8 @@ Prediction predict_body(const State& state, const Workspace& workspace, BodyInde
 
 /// Makes the body's box contain its new path.
 void extend_box(State& state, const Workspace& workspace, BodyIndex index, int substep) {
-  const Body body = predict_body(state, workspace, index, get_start_pose(state, workspace, index),
-                                 (kSubstepCount - substep) * kFixedOne)
-                        .body;
+  const Body body =
+      predict_body(state, workspace, index, (kSubstepCount - substep) * kFixedOne).body;
   // SeamFilter reads these, and finish_integration() replaces them.
   state.bodies[index].motion.velocity = body.motion.velocity;
   state.bodies[index].motion.spin = body.motion.spin;
@@ -125,75 +123,53 @@ void extend_box(State& state, const Workspace& workspace, BodyIndex index, int s
   }
 }
 
-/// Returns true if a polygon turns by over 0.5 rad per step.
-bool is_outline_spinning(const State& state, BodyIndex index) {
-  constexpr int64_t kTurnRateMin = kStepsPerSecond / 2;
-  return state.properties[index].shape_type != ShapeType::kCircle &&
-         std::abs(state.bodies[index].motion.spin) >
-             kTurnRateMin * state.bounds[index].traits.gyration_radius;
-}
-
-/// Wakes the islands that the contacts from `first_contact_index` on touch. Returns their bodies.
-BodySet wake_touched_islands(State& state, Workspace& workspace, uint32_t first_contact_index) {
+/// Wakes the islands that the contacts from `first_contact_index` on touch, and replaces `bodies`
+/// with their bodies.
+void wake_touched_islands(State& state, Workspace& workspace, uint32_t first_contact_index,
+                          std::vector<uint16_t>& bodies) {
   for (const ContactGraph::Contact contact :
        workspace.graph.get_contacts().subspan(first_contact_index)) {
     wake_island(state, contact.index_a);
     wake_island(state, contact.index_b);
   }
+  bodies.clear();
   // find_pairs() has emptied this set, and wake_island() has added the bodies that it woke.
   state.unpaired_bodies.for_each([&](BodyIndex index) {
+    bodies.push_back(index);
     grow_to(state.moved_bodies, state.moved_body_count + 1 + kLaneCountMax);
     state.moved_bodies[state.moved_body_count++] = index;
     workspace.start_poses[index] = {state.bodies[index].transform.position,
                                     state.bodies[index].motion.angle};
+    workspace.island_table.add_body(index);
   });
-  return state.unpaired_bodies;
 }
 
-/// Builds the constraints of the changed graph, in the middle of `substep`.
-void prepare_constraints(State& state, Workspace& workspace, int substep,
-                         uint32_t previous_body_count) {
-  ContactGraph& graph = workspace.graph;
-  state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
-  if (state.moved_body_count != previous_body_count) {
-    std::fill_n(&state.moved_bodies[state.moved_body_count], kLaneCountMax,
-                state.moved_bodies[state.moved_body_count - 1]);
-    finish_joints(workspace);
-    prepare_joints(state, workspace);
-    extend_integration(state, workspace, previous_body_count);
+/// Adds the bodies from position `previous_count` of State::moved_bodies on, and their joints, to
+/// the kernels.
+void add_woken_bodies(State& state, Workspace& workspace, uint32_t previous_count) {
+  const auto bodies =
+      std::span(state.moved_bodies).first(state.moved_body_count).subspan(previous_count);
+  std::fill_n(&state.moved_bodies[state.moved_body_count], kLaneCountMax, bodies.back());
+  JointSet joints;
+  for (const BodyIndex index : bodies) {
+    for_each_joint(state, index, [&](uint32_t joint_index) { joints.insert(joint_index); });
   }
-  for (Manifold& manifold : graph.get_manifolds().first(state.contact_count)) {
-    if (Manifold::Point& point = manifold.first_point;
-        point.release_substep != 0 && point.release_substep <= substep) {
-      point.separation = kSeparationMax;
-    }
+  joints.for_each([&](uint32_t index) { workspace.joint_indices.push_back(index); });
+  const std::span<uint16_t> joint_indices = std::span(workspace.joint_indices).last(joints.count());
+  sort_by_id(joint_indices, state.joints);
+  for (const uint32_t index : joint_indices) {
+    workspace.island_table.add_joint(state, index);
   }
-  workspace.mechanism_selector.classify_islands(state, workspace);
-  workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
-  workspace.energy_limiter.select_islands(state, workspace);
-  workspace.stiffness_selector.select_factors(state, workspace);
-  graph.build_groups(workspace.stiffness_selector.get_contact_order());
-  workspace.mechanism_solver.prepare_mechanisms(state, workspace);
-  prepare_contacts(state, workspace);
-  workspace.has_impacts = true;
+  add_joints(state, workspace, joint_indices);
+  extend_integration(state, workspace, previous_count);
 }
 
 }  // namespace
 
-Pose get_start_pose(const State& state, const Workspace& workspace, BodyIndex index) {
-  const Body& body = state.bodies[index];
-  return state.properties[index].joint_count != 0
-             ? workspace.start_poses[index]
-             : Pose{body.transform.position, body.motion.angle};
-}
-
 Manifold predict_manifold(const State& state, const Workspace& workspace,
                           ContactGraph::Contact contact, Fixed delay) {
-  std::array bodies{
-      predict_body(state, workspace, contact.index_a, workspace.start_poses[contact.index_a], delay)
-          .body,
-      predict_body(state, workspace, contact.index_b, workspace.start_poses[contact.index_b], delay)
-          .body};
+  std::array bodies{predict_body(state, workspace, contact.index_a, delay).body,
+                    predict_body(state, workspace, contact.index_b, delay).body};
   // Without velocities, the sweep stays at these poses.
   for (Body& body : bodies) {
     body.motion.velocity = {};
@@ -205,62 +181,31 @@ Manifold predict_manifold(const State& state, const Workspace& workspace,
 }
 
 ContactRefresher::ContactRefresher() {
+  bodies_.reserve(kBodyCountMax);
   candidates_.reserve(kContactListCapacity);
+  contact_indices_.reserve(kPairCountMax);
 }
 
-void ContactRefresher::begin_step() {
-  scope_budgets_.fill(kRefreshBudget);
-  spent_budget_ = 0;
-  spinning_bodies_.clear();
-}
-
-void ContactRefresher::collect_candidates(const State& state, const ContactGraph& graph,
-                                          const BodySet& bodies) {
+void ContactRefresher::collect_candidates(const State& state, const ContactGraph& graph) {
+  adjacency_.add_new_pairs(state, graph);
   candidates_.clear();
-  const std::span<const ContactGraph::Contact> contacts = graph.get_contacts();
-  for (uint32_t index = 0; index < contacts.size(); ++index) {
-    if (const ContactGraph::Contact contact = contacts[index];
-        bodies.contains(contact.index_a) || bodies.contains(contact.index_b)) {
-      candidates_.push_back({static_cast<PairKind>(contact.pair_kind), contact.pair_index, index});
-    }
+  for (const BodyIndex index : bodies_) {
+    adjacency_.collect_pairs(index, candidates_);
   }
-  for (uint32_t kind_index = 0; kind_index < kPairKindCount; ++kind_index) {
-    const std::span<const Pair> pairs = state.pair_lists[kind_index].pairs;
-    for (uint32_t index = 0; index < pairs.size(); ++index) {
-      if (bodies.contains(pairs[index].index_a) || bodies.contains(pairs[index].index_b)) {
-        candidates_.push_back({static_cast<PairKind>(kind_index), index});
-      }
-    }
-  }
-  std::ranges::sort(candidates_, {}, [](const Candidate& candidate) {
-    return std::tuple(candidate.kind, candidate.pair_index, candidate.contact_index);
-  });
-  const auto duplicates = std::ranges::unique(candidates_, {}, [](const Candidate& candidate) {
-    return std::pair(candidate.kind, candidate.pair_index);
-  });
-  candidates_.erase(duplicates.begin(), duplicates.end());
-  budget_ -= (std::ssize(contacts) + int64_t{state.pair_keys.get_size()}) / kElementsPerPreparation;
-}
-
-void ContactRefresher::open_graph(State& state, Workspace& workspace) {
-  if (!std::exchange(is_graph_open_, true)) {
-    finish_contacts(state, workspace, /*is_final=*/false);
-    workspace.graph.dissolve_groups();
-  }
+  std::ranges::sort(candidates_);
+  candidates_.erase(std::ranges::unique(candidates_).begin(), candidates_.end());
 }
 
 void ContactRefresher::update_candidate(State& state, Workspace& workspace,
-                                        const Candidate& candidate) {
+                                        const PairAdjacency::Entry& candidate) {
   const PairKind kind = candidate.kind;
   const PairList& list = state.pair_lists[static_cast<size_t>(kind)];
   const Pair& pair = list.pairs[candidate.pair_index];
   // The present paths begin at each body's last impact.
   const Fixed delay = std::max(workspace.impact_solver.get_last_delay(pair.index_a),
                                workspace.impact_solver.get_last_delay(pair.index_b));
-  const Prediction a = predict_body(state, workspace, pair.index_a,
-                                    get_start_pose(state, workspace, pair.index_a), delay);
-  const Prediction b = predict_body(state, workspace, pair.index_b,
-                                    get_start_pose(state, workspace, pair.index_b), delay);
+  const Prediction a = predict_body(state, workspace, pair.index_a, delay);
+  const Prediction b = predict_body(state, workspace, pair.index_b, delay);
   const std::array displacements{a.displacement, b.displacement};
   PairSweep sweep = sweep_pair(state, kind, pair, {a.body, b.body});
   rewind_separations(displacements, sweep.manifold);
@@ -269,13 +214,12 @@ void ContactRefresher::update_candidate(State& state, Workspace& workspace,
 
   ContactGraph& graph = workspace.graph;
   uint32_t contact_index = candidate.contact_index;
-  if (contact_index == kNoContact) {
+  if (contact_index == kNoIndex) {
     const bool has_sleeper = state.sleeping_bodies.contains(pair.index_a) ||
                              state.sleeping_bodies.contains(pair.index_b);
     if (!sweep.is_contact || is_miss || (has_sleeper && budget_ <= 0)) {
       return;
     }
-    open_graph(state, workspace);
     graph.reserve(1);
     contact_index = graph.add_contact(kind, candidate.pair_index, pair,
                                       list.materials[candidate.pair_index].share_a, sweep.is_open);
@@ -290,74 +234,107 @@ void ContactRefresher::update_candidate(State& state, Workspace& workspace,
     if (stays_open || is_equivalent(kind, present, sweep.manifold, displacements)) {
       return;
     }
-    open_graph(state, workspace);
   }
-  graph.get_manifolds()[contact_index] = sweep.manifold;
-  if (contact_index < workspace.start_manifolds.size()) {
-    workspace.start_manifolds[contact_index] = sweep.manifold;
-  }
+  graph.replace_manifold(contact_index, sweep.manifold);
+  refreshed_contacts_.insert(contact_index);
   if (sweep.may_be_seam) {
     workspace.seam_filter.add_candidate(contact_index);
   }
 }
 
-bool ContactRefresher::refresh_spinning_bodies(State& state, Workspace& workspace, int substep) {
-  return !spinning_bodies_.is_empty() &&
-         refresh_bodies(state, workspace, substep, std::exchange(spinning_bodies_, {}));
-}
-
-bool ContactRefresher::refresh_contacts(State& state, Workspace& workspace, int substep) {
-  const BodySet& bodies = workspace.impact_solver.get_deflected_bodies();
-  return !bodies.is_empty() && refresh_bodies(state, workspace, substep, bodies);
-}
-
-bool ContactRefresher::refresh_bodies(State& state, Workspace& workspace, int substep,
-                                      BodySet bodies) {
-  int64_t& scope_budget = scope_budgets_[static_cast<size_t>(workspace.impact_solver.get_scope())];
-  budget_ = scope_budget;
-  if (budget_ <= 0) {
-    return false;
-  }
-  PairSearch search{.budget = {/*allowance=*/32, /*shared_count=*/1024},
-                    .deferred_bodies = std::exchange(state.unpaired_bodies, {})};
-  bodies.for_each([&](BodyIndex index) {
-    extend_box(state, workspace, index, substep);
-    if (workspace.mechanism_selector.is_in_small_island(index) &&
-        is_outline_spinning(state, index)) {
-      spinning_bodies_.insert(index);
+void ContactRefresher::update_islands(State& state, Workspace& workspace) {
+  IslandTable& table = workspace.island_table;
+  refreshed_roots_.for_each([&](uint32_t root) {
+    Island& island = table.get_island(root);
+    // The other contacts of a larger island keep their stiffness until the next step.
+    if (island.contacts.count <= kRefinedContactCountMax) {
+      store_contact_impulses(state, workspace, island);
+      for (const uint32_t index : table.get_contacts(island)) {
+        refreshed_contacts_.insert(index);
+      }
+      budget_ -= island.contacts.count + island.joints.count;
     }
+    select_method(state, workspace, island);
   });
+  workspace.seam_filter.disable_covered_contacts(state, table, workspace.graph);
+  refreshed_roots_.for_each([&](uint32_t root) {
+    mark_mechanism_impacts(state, workspace, table.get_island(root));
+    changed_roots_.insert(root);
+  });
+  refreshed_roots_.clear();
+  budget_ -= kPreparationCost;
+}
+
+void ContactRefresher::refresh_bodies(State& state, Workspace& workspace, int substep,
+                                      std::span<const uint16_t> bodies,
+                                      ContactSet& outdated_contacts) {
+  IslandTable& table = workspace.island_table;
+  const ContactGraph& graph = workspace.graph;
+  budget_ = kRefreshBudget - table.get_island(table.get_root(bodies[0])).work.refreshes;
+  if (budget_ <= 0) {
+    return;
+  }
+  BodySet deferred_bodies = state.unpaired_bodies;
+  state.unpaired_bodies.clear();
+  for (const BodyIndex index : bodies) {
+    extend_box(state, workspace, index, substep);
+  }
   const uint32_t previous_body_count = state.moved_body_count;
+  bodies_.assign(bodies.begin(), bodies.end());
   // A body that wakes needs all its contacts, whatever they cost. That happens once per step.
-  for (bool are_woken = false; !bodies.is_empty(); are_woken = true) {
-    budget_ -= kSweepCost * bodies.count();
-    find_pairs(state, search);
-    collect_candidates(state, workspace.graph, bodies);
-    const auto contact_count = static_cast<uint32_t>(workspace.graph.get_contacts().size());
-    for (const Candidate& candidate : candidates_) {
+  for (bool are_woken = false; !bodies_.empty(); are_woken = true) {
+    budget_ -= kSweepCost * std::ssize(bodies_);
+    find_pairs(state, workspace, deferred_bodies);
+    collect_candidates(state, graph);
+    const auto contact_count = static_cast<uint32_t>(graph.get_contacts().size());
+    for (const PairAdjacency::Entry& candidate : candidates_) {
       if (are_woken || budget_ > 0) {
         budget_ -= kSweepCost;
         update_candidate(state, workspace, candidate);
       }
     }
-    bodies = wake_touched_islands(state, workspace, contact_count);
+    wake_touched_islands(state, workspace, contact_count, bodies_);
   }
-  state.unpaired_bodies = search.deferred_bodies;
-  const bool has_changed = std::exchange(is_graph_open_, false);
-  if (has_changed) {
-    prepare_constraints(state, workspace, substep, previous_body_count);
-    budget_ -= kPreparationCost + state.contact_count + state.awake_joints.count() +
-               state.moved_body_count / kElementsPerPreparation +
-               workspace.mechanism_solver.get_row_count();
+  state.unpaired_bodies = deferred_bodies;
+  if (state.moved_body_count != previous_body_count) {
+    add_woken_bodies(state, workspace, previous_body_count);
   }
-  if (workspace.impact_solver.get_scope() == ImpactScope::kSmallIslands) {
-    int64_t& later_budget = scope_budgets_.back();
-    later_budget = std::max(later_budget - (scope_budget - budget_),
-                            std::min(later_budget, kRefreshBudget / kReservedBudgetDivisor));
+  while (state.contact_count < graph.get_contacts().size()) {
+    table.add_contact(state, graph, state.contact_count++);
   }
-  spent_budget_ += scope_budget - budget_;
-  scope_budget = budget_;
-  return has_changed;
+  for (uint32_t position = previous_body_count; position < state.moved_body_count; ++position) {
+    refreshed_roots_.insert(table.get_root(state.moved_bodies[position]));
+  }
+  refreshed_contacts_.for_each(
+      [&](uint32_t index) { refreshed_roots_.insert(table.get_contact_root(index)); });
+  if (!refreshed_roots_.is_empty()) {
+    update_islands(state, workspace);
+  }
+  refreshed_contacts_.for_each([&](uint32_t index) {
+    outdated_contacts.insert(index);
+    changed_contacts_.insert(index);
+  });
+  refreshed_contacts_.clear();
+  int32_t& work = table.get_island(table.get_root(bodies[0])).work.refreshes;
+  work = std::max(work, narrow(kRefreshBudget - budget_));
+}
+
+void ContactRefresher::update_constraints(const State& state, Workspace& workspace) {
+  if (changed_roots_.is_empty()) {
+    return;
+  }
+  contact_indices_.clear();
+  changed_contacts_.for_each([&](uint32_t index) {
+    if (index < workspace.contact_batches.contact_count) {
+      workspace.stiffness_selector.update_factor(state, workspace, index);
+      contact_indices_.push_back(index);
+    }
+  });
+  update_contacts(state, workspace, contact_indices_);
+  prepare_new_contacts(state, workspace);
+  workspace.mechanism_solver.replace_mechanisms(state, workspace, changed_roots_);
+  changed_contacts_.clear();
+  changed_roots_.clear();
 }
 
 }  // namespace tickarena::physics

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "simulation/physics/bodies.hpp"
+#include "simulation/physics/contact_batches.hpp"
 
 namespace tickarena::physics {
 namespace {
@@ -41,7 +42,7 @@ std::optional<int64_t> count_carried_substeps(const State& state, ContactGraph::
 
 void find_departures(const State& state, Workspace& workspace) {
   ContactGraph& graph = workspace.graph;
-  workspace.release_substeps.reset();
+  workspace.departing_contacts.clear();
   for (const uint32_t contact_index : workspace.rolling_contacts) {
     const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
     // The other body may continue the surface.
@@ -55,10 +56,20 @@ void find_departures(const State& state, Workspace& workspace) {
       manifold.first_point.separation = kSeparationMax;
     } else if (substep < kSubstepCount) {
       manifold.first_point.release_substep = narrow(substep);
-      workspace.release_substeps[narrow(substep)] = true;
+      workspace.departing_contacts.push_back(contact_index);
     }
   }
   workspace.rolling_contacts.clear();
+}
+
+void release_contacts(const State& state, Workspace& workspace, int substep) {
+  for (const uint16_t contact_index : workspace.departing_contacts) {
+    if (Manifold::Point& point = workspace.graph.get_manifolds()[contact_index].first_point;
+        point.release_substep == substep) {
+      point.separation = kSeparationMax;
+      update_contacts(state, workspace, std::array{contact_index});
+    }
+  }
 }
 
 }  // namespace tickarena::physics

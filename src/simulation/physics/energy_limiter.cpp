@@ -1,7 +1,8 @@
 #include "simulation/physics/energy_limiter.hpp"
 
-#include <algorithm>
+#include <utility>
 
+#include "simulation/physics/energy_balance.hpp"
 #include "simulation/physics/integrator.hpp"
 #include "simulation/physics/workspace.hpp"
 
@@ -24,75 +25,54 @@ bool can_do_work(const State& state, const Joint& joint) {
 
 }  // namespace
 
-EnergyLimiter::EnergyLimiter() {
-  members_.reserve(kBodyCountMax);
+bool is_island_passive(const State& state, const Workspace& workspace, const Island& island) {
+  bool is_powered = false;
+  if (island.touches_kinematic_body) {
+    for (const uint32_t index : workspace.island_table.get_contacts(island)) {
+      const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
+      is_powered |= is_moving_kinematic_body(state, contact.index_a) ||
+                    is_moving_kinematic_body(state, contact.index_b);
+    }
+  }
+  for (const uint32_t index : workspace.island_table.get_joints(island)) {
+    is_powered |= can_do_work(state, state.joints[index]);
+  }
+  return !is_powered;
 }
 
-void EnergyLimiter::select_islands(const State& state, Workspace& workspace) {
-  members_.clear();
-  const MechanismSelector& selector = workspace.mechanism_selector;
-  if (!selector.has_refined_contacts()) {
-    return;
-  }
-  BodyPartition& partition = workspace.partition;
-  BodySet contact_roots;
-  BodySet powered_roots;
-  const auto add_constraint = [&](BodyIndex index_a, BodyIndex index_b, BodySet& roots) {
-    if (const BodyIndex index = selector.is_in_refined_island(index_a) ? index_a : index_b;
-        selector.is_in_refined_island(index)) {
-      roots.insert(partition.find_root(index));
-    }
-  };
-  for (const uint32_t contact_index : workspace.island_table.get_precise_contacts()) {
-    const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
-    add_constraint(contact.index_a, contact.index_b, contact_roots);
-    if (is_moving_kinematic_body(state, contact.index_a) ||
-        is_moving_kinematic_body(state, contact.index_b)) {
-      add_constraint(contact.index_a, contact.index_b, powered_roots);
-    }
-  }
-  state.awake_joints.for_each([&](uint32_t joint_index) {
-    if (const Joint& joint = state.joints[joint_index]; can_do_work(state, joint)) {
-      add_constraint(joint.body_indices[0], joint.body_indices[1], powered_roots);
-    }
-  });
-  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
-    if (!selector.is_in_refined_island(index)) {
-      continue;
-    }
-    if (const uint32_t root = partition.find_root(index);
-        contact_roots.contains(root) && !powered_roots.contains(root)) {
-      members_.push_back({static_cast<uint16_t>(index), static_cast<uint16_t>(root)});
-    }
-  }
-}
-
-void EnergyLimiter::limit_energies(const State& state, Workspace& workspace) {
+void limit_energies(const State& state, Workspace& workspace) {
   const auto get_free_velocity = [&](BodyIndex index) {
     const auto& [start, change] = workspace.impact_bodies[index];
     return Twist{start.linear + change.linear, start.spin + change.spin};
   };
-  for (const auto [index, root] : members_) {
-    balances_[root] = {};
-  }
-  for (const auto [index, root] : members_) {
-    balances_[root].add_body(state.properties[index].mass, get_free_velocity(index),
-                             workspace.solver_bodies[index].velocity);
-  }
-  const auto has_gain = [&](const Member& member) { return balances_[member.root].has_gain(); };
-  if (std::ranges::none_of(members_, has_gain)) {
-    return;
-  }
-  // The warm start must stay that of the kernels' impulses.
-  toggle_warm_start_tracking(state, workspace);
-  for (const Member& member : members_) {
-    if (has_gain(member)) {
-      Twist& velocity = workspace.solver_bodies[member.index].velocity;
-      velocity = scale_velocity_change(get_free_velocity(member.index), velocity,
-                                       balances_[member.root].compute_factor(kFixedOne));
+  const IslandTable& table = workspace.island_table;
+  bool has_limited_island = false;
+  for (const uint16_t root : table.get_roots()) {
+    const Island& island = table.get_island(root);
+    if (!island.method.has_energy_limit) {
+      continue;
+    }
+    EnergyBalance balance;
+    for (const BodyIndex index : table.get_bodies(island)) {
+      balance.add_body(state.properties[index].mass, get_free_velocity(index),
+                       workspace.solver_bodies[index].velocity);
+    }
+    if (!balance.has_gain()) {
+      continue;
+    }
+    // The warm start must stay that of the kernels' impulses.
+    if (!std::exchange(has_limited_island, true)) {
+      toggle_warm_start_tracking(state, workspace);
+    }
+    const Fixed factor = balance.compute_factor(kFixedOne);
+    for (const BodyIndex index : table.get_bodies(island)) {
+      Twist& velocity = workspace.solver_bodies[index].velocity;
+      velocity = scale_velocity_change(get_free_velocity(index), velocity, factor);
     }
   }
-  toggle_warm_start_tracking(state, workspace);
+  if (has_limited_island) {
+    toggle_warm_start_tracking(state, workspace);
+  }
 }
 
 }  // namespace tickarena::physics

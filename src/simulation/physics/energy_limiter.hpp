@@ -1,39 +1,21 @@
 #pragma once
 
-#include <cstdint>
-#include <vector>
-
-#include "simulation/physics/energy_balance.hpp"
+#include "simulation/physics/island_table.hpp"
 
 namespace tickarena::physics {
 
 struct Workspace;
 
-/// Keeps the kernels from adding kinetic energy to an island. The push-out of a deep
-/// overlap can wedge a body out at a speed that the relaxation cannot take back, and a taut chain
-/// is unstable.
-class EnergyLimiter {
- public:
-  EnergyLimiter();
+/// Returns true if the island has no spring, running motor or moving kinematic body.
+[[nodiscard]] bool is_island_passive(const State& state, const Workspace& workspace,
+                                     const Island& island);
 
-  /// Selects the refined islands that have a contact, but no spring, running motor or moving
-  /// kinematic body. Follows MechanismSelector::classify_islands().
-  void select_islands(const State& state, Workspace& workspace);
-  [[nodiscard]] bool has_islands() const { return !members_.empty(); }
-
-  /// Follows the relaxation, and needs Workspace::impact_bodies. Scales the velocity changes that
-  /// the constraints of an island have caused in this substep, which conserves its momentum.
-  void limit_energies(const State& state, Workspace& workspace);
-
- private:
-  struct Member {
-    uint16_t index = 0;
-    uint16_t root = 0;
-  };
-
-  std::vector<Member> members_;
-  /// By Member::root.
-  std::vector<EnergyBalance> balances_ = std::vector<EnergyBalance>(kBodyCountMax);
-};
+/// Keeps the kernels from adding kinetic energy to an island with IslandMethod::has_energy_limit.
+/// The push-out of a deep overlap can wedge a body out at a speed that the relaxation cannot take
+/// back, and a taut chain is unstable.
+///
+/// Follows the relaxation, and needs Workspace::impact_bodies. Scales the velocity changes that the
+/// island's constraints have caused in this substep, which conserves its momentum.
+void limit_energies(const State& state, Workspace& workspace);
 
 }  // namespace tickarena::physics

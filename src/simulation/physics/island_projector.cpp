@@ -34,16 +34,17 @@ IslandProjector::IslandProjector()
 
 IslandProjector::ContactResult* IslandProjector::allocate_results(uint32_t contact_count) {
   grow_to(results_, contact_count);
-  result_count_ = contact_count;
   return results_.data();
 }
 
 void IslandProjector::measure_joints(const State& state, Workspace& workspace) {
   JointRows joint;
-  state.awake_joints.for_each([&](uint32_t joint_index) {
-    const uint16_t root = workspace.island_table.get_joint_root(joint_index);
-    if (!workspace.island_table.is_projectable(root)) {
-      return;
+  for (const uint16_t joint_index : workspace.joint_indices) {
+    const Joint& source_joint = state.joints[joint_index];
+    const uint16_t root = workspace.island_table.get_root(
+        source_joint.body_indices[source_joint.constants.share_a == 0 ? 1 : 0]);
+    if (!workspace.island_table.get_island(root).method.is_projectable) {
+      continue;
     }
     // is_kernel_sufficient() admits only joints whose rows are all rigid.
     export_joint_rows(workspace, joint_index, joint);
@@ -55,7 +56,7 @@ void IslandProjector::measure_joints(const State& state, Workspace& workspace) {
                    std::max({std::abs(a.linear.x), std::abs(a.linear.y), std::abs(b.linear.x),
                              std::abs(b.linear.y)}));
     }
-  });
+  }
 }
 
 void IslandProjector::add_row(Workspace& workspace, const ConstraintRow& row, int64_t impulse,
@@ -162,16 +163,16 @@ void IslandProjector::project_island(State& state, Workspace& workspace, uint32_
   rows_ = {};
   warm_start_impulses_.clear();
   constraints_.clear();
-  workspace.island_table.for_each_contact(root, [&](uint32_t index) {
+  const Island& island = workspace.island_table.get_island(root);
+  for (const uint16_t index : workspace.island_table.get_contacts(island)) {
     if (results_[index].point_bits != 0) {
       const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
-      constraints_.push_back(
-          {{contact.index_a, contact.index_b}, static_cast<uint16_t>(index), true});
+      constraints_.push_back({{contact.index_a, contact.index_b}, index, true});
     }
-  });
-  workspace.island_table.for_each_joint(root, [&](uint32_t index) {
-    constraints_.push_back({state.joints[index].body_indices, static_cast<uint16_t>(index), false});
-  });
+  }
+  for (const uint16_t index : workspace.island_table.get_joints(island)) {
+    constraints_.push_back({state.joints[index].body_indices, index, false});
+  }
   if (constraints_.size() > kConstraintCountMax) {
     return;
   }
@@ -209,7 +210,8 @@ void IslandProjector::project_islands(State& state, Workspace& workspace) {
     measured_roots_.erase(root);
     const IslandError error = std::exchange(errors_[root], {});
     const Fixed tolerance = std::max(error.speed_max / kRelativeToleranceInverse, kToleranceMin);
-    if (error.residual_sum > tolerance && workspace.island_table.is_projectable(root)) {
+    if (error.residual_sum > tolerance &&
+        workspace.island_table.get_island(root).method.is_projectable) {
       project_island(state, workspace, root);
     }
   });

@@ -31,14 +31,8 @@ class IslandProjector {
 
   IslandProjector();
 
-  /// Precedes the first prepare_contacts() of a step.
-  void begin_step() { result_count_ = 0; }
   /// Returns the storage for finish_contacts(), by contact index.
   [[nodiscard]] ContactResult* allocate_results(uint32_t contact_count);
-  /// Returns what finish_contacts() has stored in this step.
-  [[nodiscard]] std::span<const ContactResult> get_results() const {
-    return std::span(results_).first(result_count_);
-  }
 
   /// Adds the `residual` of a constraint whose faster body has `speed` to the island of `root`.
   void add_residual(uint16_t root, Fixed residual, Fixed speed) {
@@ -47,7 +41,7 @@ class IslandProjector {
     measured_roots_.insert(root);
   }
 
-  /// Follows the last finish_contacts() of a step, and precedes finish_joints().
+  /// Follows finish_contacts(), and precedes finish_joints().
   void project_islands(State& state, Workspace& workspace);
 
  private:
@@ -74,7 +68,6 @@ class IslandProjector {
   void project_island(State& state, Workspace& workspace, uint32_t root);
 
   std::vector<ContactResult> results_;
-  uint32_t result_count_ = 0;
   /// By the root in IslandTable. All zero between steps.
   std::vector<IslandError> errors_ = std::vector<IslandError>(kBodyCountMax);
   BodySet measured_roots_;

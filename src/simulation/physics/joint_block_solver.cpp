@@ -3,10 +3,12 @@
 #include <cstdlib>
 
 #include "simulation/physics/joint_solver.hpp"
+#include "simulation/physics/method_selector.hpp"
 
 namespace tickarena::physics {
 namespace {
 
+/// The further joints of an island stay soft.
 constexpr size_t kBlockJointCountMax = 64;
 constexpr size_t kBlockRowCountMax = kBlockJointCountMax * kJointRowCountMax;
 static_assert(kBlockRowCountMax <= DirectSolver::kRowCountMax);
@@ -49,35 +51,67 @@ DirectRow make_equation(const SourceRow& row, bool corrects_errors) {
 }  // namespace
 
 JointBlockSolver::JointBlockSolver() {
-  joint_indices_.reserve(kBlockJointCountMax);
+  joint_indices_.reserve(kJointCountMax);
+  block_sizes_.reserve(kJointCountMax);
   sources_.reserve(kBlockRowCountMax);
   equations_.reserve(kBlockRowCountMax);
 }
 
-void JointBlockSolver::select_joints(const State& state, Workspace& workspace) {
-  joint_indices_.clear();
-  state.awake_joints.for_each([&](uint32_t joint_index) {
+void JointBlockSolver::select_island_joints(const State& state, Workspace& workspace,
+                                            const Island& island) {
+  // The kernels solve a single joint exactly.
+  const auto has_several_joints = [&](BodyIndex index) {
+    return state.properties[index].type == BodyType::kDynamic &&
+           state.properties[index].joint_count > 1;
+  };
+  uint16_t block_size = 0;
+  for (const uint16_t joint_index : workspace.island_table.get_joints(island)) {
     const Joint& joint = state.joints[joint_index];
-    // The kernels solve a single joint exactly, and a loop needs their softness.
-    const auto needs_block = [&](BodyIndex index) {
-      return state.properties[index].type == BodyType::kDynamic &&
-             state.properties[index].joint_count > 1 &&
-             !workspace.mechanism_solver.is_member(index) &&
-             !workspace.mechanism_selector.has_loop(workspace.partition.find_root(index));
-    };
-    if (joint_indices_.size() < kBlockJointCountMax &&
-        joint.definition.type != JointType::kSpring && !is_kernel_sufficient(state, joint) &&
-        std::ranges::any_of(joint.body_indices, needs_block)) {
+    if (block_size < kBlockJointCountMax && joint.definition.type != JointType::kSpring &&
+        !is_kernel_sufficient(state, joint) &&
+        std::ranges::any_of(joint.body_indices, has_several_joints)) {
+      // A loop needs the softness of the kernels.
+      if (block_size == 0 && has_joint_loop(state, workspace, island)) {
+        return;
+      }
       joint_indices_.push_back(joint_index);
+      ++block_size;
     }
-  });
+  }
+  if (block_size != 0) {
+    block_sizes_.push_back(block_size);
+  }
 }
 
-void JointBlockSolver::solve_block(const State& state, Workspace& workspace, bool corrects_errors) {
+void JointBlockSolver::select_joints(const State& state, Workspace& workspace) {
+  joint_indices_.clear();
+  block_sizes_.clear();
+  if (state.awake_joints.is_empty()) {
+    return;
+  }
+  for (const uint16_t root : workspace.island_table.get_roots()) {
+    if (const Island& island = workspace.island_table.get_island(root);
+        island.joints.count > 1 && !island.method.is_mechanism && !island.method.is_projectable) {
+      select_island_joints(state, workspace, island);
+    }
+  }
+}
+
+void JointBlockSolver::solve_blocks(const State& state, Workspace& workspace,
+                                    bool corrects_errors) {
+  for (size_t offset = 0; const uint16_t block_size : block_sizes_) {
+    solve_block(state, workspace, std::span(joint_indices_).subspan(offset, block_size),
+                corrects_errors);
+    offset += block_size;
+  }
+}
+
+void JointBlockSolver::solve_block(const State& state, Workspace& workspace,
+                                   std::span<const uint16_t> joint_indices, bool corrects_errors) {
   DirectSolver& solver = workspace.direct_solver;
   sources_.clear();
   equations_.clear();
-  for (const uint16_t joint_index : joint_indices_) {
+  for (const uint16_t joint_index : joint_indices) {
     const JointRows joint = export_joint_rows(workspace, joint_index);
     if (!can_be_rigid(state, joint_index, joint)) {
       continue;

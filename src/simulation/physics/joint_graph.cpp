@@ -20,12 +20,13 @@ uint32_t get_layout_index(const Joint& joint) {
 
 }  // namespace
 
-std::span<const JointGraph::Group> JointGraph::build_groups(const State& state) {
+std::span<const JointGraph::Group> JointGraph::build_groups(
+    const State& state, std::span<const uint16_t> joint_indices) {
   entries_.clear();
   groups_.clear();
   std::array<uint16_t, kColorCount * kLayoutCount> offsets{};
   uint32_t group_index_limit = 0;
-  state.awake_joints.for_each([&](uint32_t joint_index) {
+  for (const uint16_t joint_index : joint_indices) {
     const Joint& joint = state.joints[joint_index];
     uint32_t& colors_a = used_colors_[joint.body_indices[0]];
     uint32_t& colors_b = used_colors_[joint.body_indices[1]];
@@ -33,10 +34,10 @@ std::span<const JointGraph::Group> JointGraph::build_groups(const State& state) 
     colors_a |= joint.constants.share_a == 0 ? 0 : 1U << color;
     colors_b |= joint.constants.share_a == kUnitOne ? 0 : 1U << color;
     const uint32_t group_index = color * kLayoutCount + get_layout_index(joint);
-    entries_.push_back({static_cast<uint16_t>(joint_index), static_cast<uint16_t>(group_index)});
+    entries_.push_back({joint_index, static_cast<uint16_t>(group_index)});
     ++offsets[group_index];
     group_index_limit = std::max(group_index_limit, group_index + 1);
-  });
+  }
   grow_to(sorted_joint_indices_, entries_.size());
   uint32_t offset = 0;
   for (uint32_t index = 0; index < group_index_limit; ++index) {

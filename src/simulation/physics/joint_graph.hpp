@@ -24,8 +24,9 @@ class JointGraph {
     std::span<const uint16_t> joint_indices;
   };
 
-  /// Returns the non-empty groups in the order of solving. Valid until the next call.
-  std::span<const Group> build_groups(const State& state);
+  /// Returns the non-empty groups of `joint_indices` in the order of solving. Valid until the next
+  /// call.
+  std::span<const Group> build_groups(const State& state, std::span<const uint16_t> joint_indices);
 
  private:
   struct Entry {

@@ -162,15 +162,17 @@ HWY_INLINE IntVector solve_row(const JointBatch& batch, uint32_t index, IntVecto
 
 }  // namespace
 
-void prepare_joint_batches(State& state, Workspace& workspace) {
-  const std::span<const JointGraph::Group> groups = workspace.joint_graph.build_groups(state);
+void prepare_joint_batches(State& state, Workspace& workspace,
+                           std::span<const uint16_t> new_indices) {
+  const uint32_t previous_batch_count = workspace.joint_batch_count;
+  const std::span<const JointGraph::Group> groups =
+      workspace.joint_graph.build_groups(state, new_indices);
   for (const JointGraph::Group& group : groups) {
     workspace.joint_batch_count += (group.joint_indices.size() + kLaneCount - 1) / kLaneCount;
   }
   workspace.joint_batches.reserve_bytes(workspace.joint_batch_count * sizeof(JointBatch));
-  JointBatch* batch = get_batches(workspace).data();
-  workspace.powered_bodies = {};
-  uint32_t lane_count = 0;
+  JointBatch* batch = get_batches(workspace).data() + previous_batch_count;
+  uint32_t lane_count = previous_batch_count * kLaneCount;
   for (const auto& [layout, joint_indices] : groups) {
     for (size_t first = 0; first < joint_indices.size(); first += kLaneCount, ++batch) {
       // Unused lanes repeat the last joint: they compute and store the same values as its own lane.
@@ -344,11 +346,17 @@ HWY_EXPORT(finish_joint_batches);
 
 void prepare_joints(State& state, Workspace& workspace) {
   workspace.joint_batch_count = 0;
+  workspace.powered_bodies.clear();
+  add_joints(state, workspace, workspace.joint_indices);
+}
+
+void add_joints(State& state, Workspace& workspace, std::span<const uint16_t> joint_indices) {
   constexpr uint32_t kFewJointCountMax = 3;
-  const uint32_t joint_count = state.awake_joints.count();
-  workspace.has_few_joints = joint_count <= kFewJointCountMax;
-  if (joint_count != 0) {
-    TICKARENA_DISPATCH_JOINTS(prepare_joint_batches)(state, workspace);
+  if (workspace.joint_batch_count == 0) {
+    workspace.has_few_joints = joint_indices.size() <= kFewJointCountMax;
+  }
+  if (!joint_indices.empty()) {
+    TICKARENA_DISPATCH_JOINTS(prepare_joint_batches)(state, workspace, joint_indices);
   }
 }
 

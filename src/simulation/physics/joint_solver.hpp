@@ -5,8 +5,11 @@
 
 namespace tickarena::physics {
 
-/// Builds the constraints of the awake joints.
+/// Builds the constraints of Workspace::joint_indices.
 void prepare_joints(State& state, Workspace& workspace);
+
+/// Adds those of joints that have woken within the step, and leaves all others unchanged.
+void add_joints(State& state, Workspace& workspace, std::span<const uint16_t> joint_indices);
 
 /// Recomputes the constraints from the bodies' present transforms.
 void update_joint_rows(const State& state, Workspace& workspace);

@@ -289,9 +289,6 @@ class MechanismIntegrator {
 
   /// Gives a contact's row its geometry at `time`.
   void turn_contact_row(int32_t time, MechanismRow& row, DirectRow& equation) {
-    if (row.constraint_index >= workspace_.start_manifolds.size()) {
-      return;
-    }
     ConstraintRow& constraint = row.source.constraint;
     const auto make_geometry = [&](const Manifold& manifold) {
       const ConstraintRow result =
@@ -302,7 +299,7 @@ class MechanismIntegrator {
     const auto [start, middle] =
         row.substep_geometries
             ? *row.substep_geometries
-            : std::array{make_geometry(workspace_.start_manifolds[row.constraint_index]),
+            : std::array{make_geometry(workspace_.graph.get_start_manifold(row.constraint_index)),
                          make_geometry(workspace_.graph.get_manifolds()[row.constraint_index])};
     if (start == middle) {
       return;

@@ -3,23 +3,20 @@
 #include <cstdlib>
 
 #include "simulation/physics/joint_solver.hpp"
-#include "simulation/physics/narrow_phase.hpp"
+#include "simulation/physics/method_selector.hpp"
 
 namespace tickarena::physics {
 namespace {
 
-/// The multiplications of DirectSolver in one step: for each row, and for all rows of mechanisms
-/// with joints together, of which none gets more than the third value.
+/// The multiplications of DirectSolver that a mechanism may use in one step for each row.
 constexpr int64_t kRowBudget = 2048;
-constexpr int64_t kSharedBudget = 1'048'576;
-constexpr int64_t kSharedRowBudgetMax = 65'536;
-/// Few mechanisms whip in the same step, so each may use this many times its share.
-constexpr int64_t kOversubscriptionFactor = 8;
-/// The bound on the sum, however often the mechanisms of a step are prepared. Those with and
-/// without joints each have their own, so that a wall cannot take that of a pendulum.
-constexpr int64_t kStepBudget = 3 * kSharedBudget / 2;
-/// The most that one mechanism without joints may use of it.
-constexpr int64_t kUnjointedBudgetMax = 2 * kStepBudget / 3;
+/// With joints, which can whip, it may use this many more for each row, up to the second value in
+/// all.
+constexpr int64_t kJointedRowBudget = 65'536;
+constexpr int64_t kJointedBudgetMax = 1'048'576;
+constexpr int64_t kUnjointedBudgetMax = 1'048'576;
+/// The bound on the sum for one island, however often its mechanism is prepared again in a step.
+constexpr int64_t kIslandBudget = 1'572'864;
 /// The kernels first close a joint that is wider open.
 constexpr Fixed kJointErrorMax = to_fixed(0.1);
 
@@ -32,9 +29,6 @@ constexpr int32_t kLoopComplianceMax = kUnitOne >> 9;
 /// Bound on the compliance times the impulse of a joint in a loop. With a sixth of it, rounding
 /// makes redundant joints pull against each other.
 constexpr Fixed kLoopYieldSpeedMax = to_fixed(0.002);
-
-/// A contact with a smaller gap may carry a load within the step.
-constexpr Fixed kRestingGapMax = to_fixed(0.001);
 
 constexpr int kContactImpulseShift = kFixedFractionBits - kImpulseFractionBits;
 
@@ -113,66 +107,6 @@ bool has_open_joint(const MechanismView& view) {
   });
 }
 
-/// Returns true for two turning polygons, or for a turning polygon and a ball.
-bool has_turning_surface(ContactGraph::Contact contact, Fixed spin_a, Fixed spin_b) {
-  const auto kind = static_cast<PairKind>(contact.pair_kind);
-  return kind != PairKind::kCircles && std::abs(spin_a) > kTurningSpinMin &&
-         (get_point_count(kind) == 1 || std::abs(spin_b) > kTurningSpinMin);
-}
-
-bool has_start_manifold(const Workspace& workspace, uint32_t contact_index) {
-  return contact_index < workspace.start_manifolds.size() &&
-         workspace.mechanism_selector.is_in_refined_island(
-             workspace.graph.get_contacts()[contact_index]);
-}
-
-/// Returns true if a body rests on a turning surface. ImpactSolver has one normal for the whole
-/// step, so it would mistake their common rotation for an approach.
-bool is_resting_on_turning_surface(const State& state, Workspace& workspace,
-                                   uint32_t contact_index) {
-  constexpr Fixed kApproachSpeedMax = to_fixed(0.01);
-  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
-  const auto& a = state.bodies[contact.index_a].motion;
-  const auto& b = state.bodies[contact.index_b].motion;
-  if (!has_start_manifold(workspace, contact_index) ||
-      !has_turning_surface(contact, a.spin, b.spin)) {
-    return false;
-  }
-  const Manifold& manifold = workspace.start_manifolds[contact_index];
-  const auto is_resting = [&](const Manifold::Point& point) {
-    return point.separation < kRestingGapMax &&
-           make_normal_row(make_tangent_row(contact, 0, manifold.frame), point)
-                   .project_twists({a.velocity, a.spin}, {b.velocity, b.spin}) > -kApproachSpeedMax;
-  };
-  return is_resting(manifold.first_point) &&
-         (get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1 ||
-          is_resting(manifold.second_point));
-}
-
-/// Sets Manifold::Point::is_exact_impact for a contact of a mechanism.
-void select_impact_method(const State& state, Workspace& workspace, uint32_t contact_index) {
-  // In rad/s. Slower bodies keep their restitution, with which a row of them passes on an impact.
-  constexpr int64_t kElasticTurnRateMax = kFixedOne;
-  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
-  Manifold::Point& point = workspace.graph.get_manifolds()[contact_index].first_point;
-  if (!is_resting_on_turning_surface(state, workspace, contact_index)) {
-    point.is_exact_impact = std::max<int16_t>(point.is_exact_impact, 0);
-    mark_open_contact(workspace.graph, contact_index);
-    return;
-  }
-  const auto compute_turn_rate = [&](BodyIndex index) {
-    const Body& body = state.bodies[index];
-    return shift_rounded(int64_t{body.motion.spin} * body.extent.inverse_gyration_radius,
-                         kInverseRadiusFractionBits);
-  };
-  const int64_t rate = compute_turn_rate(contact.index_a);
-  const bool has_common_rotation =
-      get_point_count(static_cast<PairKind>(contact.pair_kind)) == 2 &&
-      std::abs(rate) > kElasticTurnRateMax &&
-      std::abs(rate - compute_turn_rate(contact.index_b)) < kElasticTurnRateMax / 8;
-  point.is_exact_impact = has_common_rotation ? -1 : 0;
-}
-
 bool is_touching_turning_surface(const State& state, Workspace& workspace, uint32_t contact_index) {
   const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
   const Manifold& manifold = workspace.graph.get_manifolds()[contact_index];
@@ -182,7 +116,7 @@ bool is_touching_turning_surface(const State& state, Workspace& workspace, uint3
                           manifold.second_point.separation < kRestingGapMax);
   const auto [first, second] =
       state.pair_lists[contact.pair_kind].pairs[contact.pair_index].normal_impulses;
-  return has_start_manifold(workspace, contact_index) && (first > 0 || second > 0 || is_closed) &&
+  return is_contact_refined(workspace, contact_index) && (first > 0 || second > 0 || is_closed) &&
          point.separation < kSeparationMax && point.release_substep == 0 &&
          has_turning_surface(contact, workspace.impact_bodies[contact.index_a].velocity.spin,
                              workspace.impact_bodies[contact.index_b].velocity.spin);
@@ -199,9 +133,6 @@ void update_substep_geometries(const State& state, Workspace& workspace,
     return;
   }
   const ContactGraph::Contact contact = workspace.graph.get_contacts()[rows[0].constraint_index];
-  for (const BodyIndex index : {contact.index_a, contact.index_b}) {
-    workspace.start_poses[index] = get_start_pose(state, workspace, index);
-  }
   const Manifold start_manifold = predict_manifold(state, workspace, contact, 0);
   Manifold middle_manifold = predict_manifold(state, workspace, contact, kFixedOne / 2);
   if (rows.size() == 3 && rows[0].impulse > 0 && rows[1].impulse > 0) {
@@ -223,25 +154,46 @@ void update_substep_geometries(const State& state, Workspace& workspace,
   }
 }
 
+/// Reads the geometries, displacements and velocities of the start of a substep.
+void load_substep(const State& state, Workspace& workspace, const MechanismView& view) {
+  for (size_t index = 0; index < view.rows.size(); ++index) {
+    // The friction row is the last one of its contact.
+    if (const MechanismRow& row = view.rows[index]; row.source.kind == RowKind::kFriction) {
+      update_substep_geometries(state, workspace,
+                                view.rows.subspan(index - row.row_index, row.row_index + 1));
+    }
+  }
+  for (MechanismBody& body : view.bodies) {
+    const PreciseTwist displacement = to_precise(workspace.solver_bodies[body.index].displacement);
+    body.is_displaced = false;
+    for (const int axis : {0, 1, 2}) {
+      body.is_displaced |= std::abs(displacement[axis] - body.displacement[axis]) > to_precise(1);
+    }
+    body.displacement = displacement;
+    body.velocity = to_precise(workspace.impact_bodies[body.index].velocity);
+  }
+}
+
+int64_t compute_budget(const Island& island, int64_t row_count) {
+  const int64_t row_budget = row_count * kRowBudget;
+  return std::min(island.joints.count != 0
+                      ? row_budget + std::min(row_count * kJointedRowBudget, kJointedBudgetMax)
+                      : std::min(row_budget, kUnjointedBudgetMax),
+                  kIslandBudget - island.work.mechanism);
+}
+
 }  // namespace
 
 MechanismSolver::MechanismSolver() {
-  mechanisms_.reserve(kMechanismRowBudget);
-  members_.reserve(size_t{2} * kMechanismRowBudget);
-  rows_.reserve(kMechanismRowBudget);
-  equations_.reserve(kMechanismRowBudget);
+  mechanisms_.reserve(DirectSolver::kRowCountMax);
+  members_.reserve(size_t{2} * DirectSolver::kRowCountMax);
+  constraints_.reserve(DirectSolver::kRowCountMax);
+  rows_.reserve(DirectSolver::kRowCountMax);
+  equations_.reserve(DirectSolver::kRowCountMax);
 }
 
 DirectRow& MechanismSolver::add_row(const MechanismRow& row) {
   const ConstraintRow& constraint = row.source.constraint;
-  for (const int side : {0, 1}) {
-    if (const BodyIndex index = constraint.body_indices[side];
-        constraint.get_share(side) != 0 && !member_bodies_.contains(index)) {
-      member_bodies_.insert(index);
-      members_.push_back({.index = index});
-      ++mechanisms_.back().member_count;
-    }
-  }
   ++mechanisms_.back().row_count;
   rows_.push_back(row);
   DirectRow& equation = equations_.emplace_back();
@@ -254,7 +206,6 @@ void MechanismSolver::add_joint_rows(const State& state, Workspace& workspace, u
                                      bool is_in_loop) {
   const int32_t rigid_compliance =
       is_in_loop ? compute_loop_compliance(state, state.joints[joint_index]) : kBranchCompliance;
-  mechanisms_.back().has_joint = true;
   uint16_t row_index = 0;
   for (const JointRows joint = export_joint_rows(workspace, joint_index);
        const SourceRow& source : joint.get_rows()) {
@@ -267,7 +218,6 @@ void MechanismSolver::add_joint_rows(const State& state, Workspace& workspace, u
 void MechanismSolver::add_contact_rows(const State& state, Workspace& workspace,
                                        uint16_t contact_index, bool keeps_soft_overlap) {
   ContactGraph& graph = workspace.graph;
-  select_impact_method(state, workspace, contact_index);
   const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
   const Manifold& manifold = graph.get_manifolds()[contact_index];
   const PairList& list = state.pair_lists[contact.pair_kind];
@@ -294,60 +244,56 @@ void MechanismSolver::add_contact_rows(const State& state, Workspace& workspace,
   friction.normal_count = point_count;
 }
 
-void MechanismSolver::begin_step(const State& state) {
-  step_budgets_.fill(scale_mechanism_budget(state, kStepBudget));
-  abandoned_bodies_.for_each([&](BodyIndex index) { abandoned_bodies_.erase(index); });
-}
-
-void MechanismSolver::prepare_mechanisms(const State& state, Workspace& workspace) {
-  for (const MechanismBody& member : members_) {
-    member_bodies_.erase(member.index);
+void MechanismSolver::add_mechanism(const State& state, Workspace& workspace, uint16_t root) {
+  const Island& island = workspace.island_table.get_island(root);
+  mechanisms_.push_back({.root = root,
+                         .first_row = static_cast<uint32_t>(rows_.size()),
+                         .first_member = static_cast<uint32_t>(members_.size()),
+                         .member_count = island.bodies.count});
+  Mechanism& mechanism = mechanisms_.back();
+  for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
+    members_.push_back({.index = index});
+    mechanism.is_abandoned |= abandoned_bodies_.contains(index);
   }
-  mechanisms_.clear();
-  members_.clear();
-  rows_.clear();
-  equations_.clear();
-  for (const MechanismSelector::Constraint& constraint :
-       workspace.mechanism_selector.select_constraints(state, workspace)) {
-    if (constraint.mechanism_index == mechanisms_.size()) {
-      mechanisms_.push_back({.first_row = static_cast<uint32_t>(rows_.size()),
-                             .first_member = static_cast<uint32_t>(members_.size())});
-    }
+  list_constraints(state, workspace, island, constraints_);
+  for (const MechanismConstraint& constraint : constraints_) {
     if (constraint.is_contact) {
-      add_contact_rows(state, workspace, constraint.index, constraint.keeps_soft_overlap);
+      add_contact_rows(state, workspace, constraint.index, island.method.keeps_soft_overlap);
     } else {
       add_joint_rows(state, workspace, constraint.index, constraint.is_in_loop);
     }
   }
-  assign_budgets(state);
+  mechanism.budget = compute_budget(island, mechanism.row_count);
+  mechanism.is_abandoned |=
+      std::ranges::any_of(get_view(mechanism).rows, [](const MechanismRow& row) {
+        return row.source.kind == RowKind::kRigid && std::abs(row.source.error) > kJointErrorMax;
+      });
 }
 
-void MechanismSolver::assign_budgets(const State& state) {
-  row_counts_ = {};
-  for (const Mechanism& mechanism : mechanisms_) {
-    row_counts_[mechanism.has_joint ? 1 : 0] += mechanism.row_count;
-  }
-  const int64_t jointed_row_count = row_counts_[1] + 1;
-  const int64_t shared_budget = scale_mechanism_budget(state, kSharedBudget);
-  const int64_t unjointed_budget_max = scale_mechanism_budget(state, kUnjointedBudgetMax);
-  const int64_t share =
-      std::min(kOversubscriptionFactor * shared_budget / jointed_row_count, kSharedRowBudgetMax);
-  for (Mechanism& mechanism : mechanisms_) {
-    mechanism.budget =
-        mechanism.row_count * kRowBudget +
-        (mechanism.has_joint ? std::min(mechanism.row_count * share, shared_budget) : 0);
-    if (!mechanism.has_joint) {
-      mechanism.budget = std::min(mechanism.budget, unjointed_budget_max);
+void MechanismSolver::prepare_mechanisms(const State& state, Workspace& workspace) {
+  abandoned_bodies_.clear();
+  mechanisms_.clear();
+  members_.clear();
+  rows_.clear();
+  equations_.clear();
+  for (const uint16_t root : workspace.island_table.get_roots()) {
+    if (workspace.island_table.get_island(root).method.is_mechanism) {
+      add_mechanism(state, workspace, root);
     }
-    const MechanismView view = get_view(mechanism);
-    mechanism.is_abandoned =
-        std::ranges::any_of(
-            view.bodies,
-            [&](const MechanismBody& body) { return abandoned_bodies_.contains(body.index); }) ||
-        std::ranges::any_of(view.rows, [](const MechanismRow& row) {
-          return row.source.kind == RowKind::kRigid && std::abs(row.source.error) > kJointErrorMax;
-        });
   }
+}
+
+void MechanismSolver::replace_mechanisms(const State& state, Workspace& workspace,
+                                         const BodySet& roots) {
+  const IslandTable& table = workspace.island_table;
+  std::erase_if(mechanisms_, [&](const Mechanism& mechanism) {
+    return roots.contains(table.get_root(mechanism.root));
+  });
+  roots.for_each([&](uint32_t root) {
+    if (table.get_island(root).method.is_mechanism) {
+      add_mechanism(state, workspace, root);
+    }
+  });
 }
 
 MechanismView MechanismSolver::get_view(const Mechanism& mechanism) {
@@ -357,54 +303,37 @@ MechanismView MechanismSolver::get_view(const Mechanism& mechanism) {
 }
 
 void MechanismSolver::begin_substep(const State& state, Workspace& workspace) {
-  for (size_t index = 0; index < rows_.size(); ++index) {
-    // The friction row is the last one of its contact.
-    if (const MechanismRow& row = rows_[index]; row.source.kind == RowKind::kFriction) {
-      update_substep_geometries(state, workspace,
-                                std::span(rows_).subspan(index - row.row_index, row.row_index + 1));
+  for (const Mechanism& mechanism : mechanisms_) {
+    if (!mechanism.is_abandoned) {
+      load_substep(state, workspace, get_view(mechanism));
     }
-  }
-  for (MechanismBody& body : members_) {
-    const PreciseTwist displacement = to_precise(workspace.solver_bodies[body.index].displacement);
-    body.is_displaced = false;
-    for (const int axis : {0, 1, 2}) {
-      body.is_displaced |= std::abs(displacement[axis] - body.displacement[axis]) > to_precise(1);
-    }
-    body.displacement = displacement;
-    body.velocity = to_precise(workspace.impact_bodies[body.index].velocity);
   }
 }
 
 void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int substep) {
-  for (MechanismBody& body : members_) {
-    body.fallback_displacement = workspace.solver_bodies[body.index].displacement;
-  }
-  for (MechanismRow& row : rows_) {
-    if (row.source.kind == RowKind::kNormal && substep != 0 &&
-        substep ==
-            workspace.graph.get_manifolds()[row.constraint_index].first_point.release_substep) {
-      row.source.error = kSeparationMax;
-    }
-  }
   for (Mechanism& mechanism : mechanisms_) {
     if (mechanism.is_abandoned) {
       continue;
     }
     const MechanismView view = get_view(mechanism);
+    for (MechanismBody& body : view.bodies) {
+      body.fallback_displacement = workspace.solver_bodies[body.index].displacement;
+    }
+    for (MechanismRow& row : view.rows) {
+      if (row.source.kind == RowKind::kNormal && substep != 0 &&
+          substep ==
+              workspace.graph.get_manifolds()[row.constraint_index].first_point.release_substep) {
+        row.source.error = kSeparationMax;
+      }
+    }
     mechanism.halving_count = std::max(mechanism.halving_count - 1, 0);
-    // The other mechanisms keep enough for the rest of the step without halving.
-    const int64_t cost_per_row = kIntervalCostPerRow * (kSubstepCount - substep);
-    const size_t group = mechanism.has_joint ? 1 : 0;
-    int64_t& step_budget = step_budgets_[group];
-    const int64_t surplus = std::max<int64_t>(step_budget - cost_per_row * row_counts_[group], 0);
-    mechanism.budget =
-        std::min({mechanism.budget, step_budget, surplus + kRowBudget * mechanism.row_count});
     const int64_t previous_budget = mechanism.budget;
     const IntegrationResult result = integrate_mechanism(state, workspace, view, substep,
                                                          mechanism.halving_count, mechanism.budget);
     mechanism.is_abandoned = result == IntegrationResult::kFailed;
     mechanism.is_exact = result == IntegrationResult::kExact;
-    step_budget -= previous_budget - mechanism.budget;
+    workspace.island_table.get_island(mechanism.root).work.mechanism +=
+        narrow(previous_budget - mechanism.budget);
     for (const MechanismBody& body :
          view.bodies.first(mechanism.is_abandoned ? view.bodies.size() : 0)) {
       abandoned_bodies_.insert(body.index);

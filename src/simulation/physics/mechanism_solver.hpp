@@ -5,12 +5,13 @@
 #include <vector>
 
 #include "simulation/physics/mechanism_integrator.hpp"
+#include "simulation/physics/mechanism_topology.hpp"
 
 namespace tickarena::physics {
 
 struct Workspace;
 
-/// Integrates the islands of MechanismSelector, for which the kernels' two iterations are not
+/// Integrates the mechanisms: the islands for which the kernels' two iterations are not
 /// accurate. Its results replace the kernels'.
 ///
 /// The method is RATTLE, which conserves energy and angular momentum: a body moves at its mean
@@ -20,14 +21,11 @@ class MechanismSolver {
  public:
   MechanismSolver();
 
-  /// Renews the budget that bounds the work of one step.
-  void begin_step(const State& state);
-  /// Selects the mechanisms and builds their rows. Follows prepare_joints(), and precedes
-  /// prepare_contacts().
+  /// Builds the rows of every island with IslandMethod::is_mechanism. Follows prepare_joints().
   void prepare_mechanisms(const State& state, Workspace& workspace);
+  /// The same for the islands of `roots`, which have changed within the step.
+  void replace_mechanisms(const State& state, Workspace& workspace, const BodySet& roots);
   [[nodiscard]] bool has_mechanisms() const { return !mechanisms_.empty(); }
-  [[nodiscard]] bool is_member(BodyIndex index) const { return member_bodies_.contains(index); }
-  [[nodiscard]] int64_t get_row_count() const { return std::ssize(rows_); }
 
   /// Follows the impacts, and precedes integrate_displacements().
   void begin_substep(const State& state, Workspace& workspace);
@@ -40,11 +38,12 @@ class MechanismSolver {
 
  private:
   struct Mechanism {
+    /// In IslandTable.
+    uint16_t root = 0;
     uint32_t first_row = 0;
     uint32_t row_count = 0;
     uint32_t first_member = 0;
     uint32_t member_count = 0;
-    bool has_joint = false;
     /// It has jammed or exceeded its budget, so the kernels' results stand for the rest of the
     /// step.
     bool is_abandoned = false;
@@ -56,23 +55,19 @@ class MechanismSolver {
     int64_t budget = 0;
   };
 
-  /// Appends a row and its bodies to the last mechanism.
+  /// Appends a row to the last mechanism.
   DirectRow& add_row(const MechanismRow& row);
   void add_joint_rows(const State& state, Workspace& workspace, uint16_t joint_index,
                       bool is_in_loop);
   void add_contact_rows(const State& state, Workspace& workspace, uint16_t contact_index,
                         bool keeps_soft_overlap);
-  /// Also abandons the mechanisms that have no prospect of being solved.
-  void assign_budgets(const State& state);
+  void add_mechanism(const State& state, Workspace& workspace, uint16_t root);
   [[nodiscard]] MechanismView get_view(const Mechanism& mechanism);
 
   std::vector<Mechanism> mechanisms_;
-  BodySet member_bodies_;
   /// The members of the mechanisms that were abandoned in this step.
   BodySet abandoned_bodies_;
-  /// Of the mechanisms without and with joints, like the next field.
-  std::array<int64_t, 2> step_budgets_{};
-  std::array<int64_t, 2> row_counts_{};
+  std::vector<MechanismConstraint> constraints_;
   /// Grouped by mechanism, like the two parallel arrays that follow.
   std::vector<MechanismBody> members_;
   std::vector<MechanismRow> rows_;

@@ -10,6 +10,11 @@ size_t sum_capacity_bytes(const std::vector<Elements>&... vectors) {
   return ((vectors.capacity() * sizeof(Elements)) + ...);
 }
 
+template <typename... Elements>
+void reserve_all(size_t capacity, std::vector<Elements>&... vectors) {
+  (vectors.reserve(capacity), ...);
+}
+
 /// Extends `elements` to at least `size`, with headroom so that a steady step does not allocate.
 template <typename Element>
 void grow_to(std::vector<Element>& elements, size_t size) {

@@ -185,9 +185,9 @@ void MotionClamp::record_overlaps(ContactGraph& graph) {
   }
 }
 
-void MotionClamp::clamp_motions(State& state, const Workspace& workspace) {
+void MotionClamp::clamp_motions(State& state, Workspace& workspace) {
   const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
-  PairSearch search{.deferred_bodies = std::exchange(state.unpaired_bodies, {})};
+  BodySet deferred_bodies = std::exchange(state.unpaired_bodies, {});
   for (const BodyIndex index : bodies) {
     Margin& margin = margins_[index];
     margin.travel = compute_travel_max(state.bodies[index], workspace.start_poses[index]);
@@ -196,8 +196,8 @@ void MotionClamp::clamp_motions(State& state, const Workspace& workspace) {
       extend_box(state, index);
     }
   }
-  find_pairs(state, search);
-  state.unpaired_bodies = search.deferred_bodies;
+  find_pairs(state, workspace, deferred_bodies);
+  state.unpaired_bodies = deferred_bodies;
   // These bodies have reached a limit on pairs.
   extra_pairs_.clear();
   state.unpaired_bodies.for_each([&](BodyIndex index) {

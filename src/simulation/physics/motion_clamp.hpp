@@ -18,7 +18,7 @@ class MotionClamp {
   /// Follows the first find_contacts() of a step, before any manifold is modified.
   void record_overlaps(ContactGraph& graph);
   /// Follows finish_integration(). Workspace::start_poses must have every awake body.
-  void clamp_motions(State& state, const Workspace& workspace);
+  void clamp_motions(State& state, Workspace& workspace);
 
  private:
   /// Multiplies the body's motion by the Q1.30 `fraction`, or cancels it after too many calls.

@@ -31,8 +31,6 @@ constexpr int kSweepAdvanceCountMax = 8;
 constexpr Fixed kAdvanceTurnMax = to_fixed(0.25);
 /// A corner that separates by more during a sweep does not stay in contact.
 constexpr Fixed kSweepDepartureMin = to_fixed(0.005);
-/// Further contacts of one PairKind keep the geometry of the start of the step.
-constexpr size_t kSweepCountMax = 2048;
 /// The least speed of approach at which a corner of a body that is not static may be a seam.
 constexpr Fixed kMovableSeamSpeedMin = to_fixed(0.1);
 
@@ -348,21 +346,17 @@ HWY_INLINE ManifoldBatch sweep_shapes(const State& state, SideBatch& a, SideBatc
 
 /// The contact solver's few iterations leave a spin or rebound after an inelastic impact at two
 /// points or on a mechanism. That goes unnoticed in a crowd, where ImpactSolver would cost most.
-bool is_exact_impact(const State& state, const Workspace& workspace,
-                     ContactGraph::Contact contact) {
-  constexpr uint32_t kAwakeJointCountMax = 16;
-  if (workspace.mechanism_selector.is_in_small_island(contact)) {
+bool is_exact_impact(const State& state, const Workspace& workspace, uint32_t contact_index) {
+  constexpr uint32_t kIslandJointCountMax = 16;
+  const Island& island = workspace.island_table.get_contact_island(contact_index);
+  if (island.method.has_exact_impacts) {
     return true;
   }
-  const auto has_joint = [&](BodyIndex index) {
-    return state.properties[index].type == BodyType::kDynamic &&
-           state.properties[index].joint_count != 0;
-  };
-  if (!state.awake_joints.is_empty() &&
-      (has_joint(contact.index_a) || has_joint(contact.index_b))) {
-    return state.awake_joints.count() <= kAwakeJointCountMax;
-  }
   const ContactGraph& graph = workspace.graph;
+  const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
+  if (island.joints.count != 0 && has_jointed_body(state, contact)) {
+    return island.joints.count <= kIslandJointCountMax;
+  }
   const uint32_t colors =
       graph.get_used_colors(contact.index_a) | graph.get_used_colors(contact.index_b);
   return (colors & ContactGraph::kDynamicColors) == 0 &&
@@ -371,15 +365,8 @@ bool is_exact_impact(const State& state, const Workspace& workspace,
 
 template <PairKind kKind>
 void sweep_pairs(const State& state, Workspace& workspace) {
-  std::vector<uint32_t>& contact_indices = workspace.closing_contacts[static_cast<size_t>(kKind)];
-  if (contact_indices.size() > kSweepCountMax) {
-    // The indices ascend, so this keeps their order unless there are small islands.
-    std::ranges::sort(contact_indices, {}, [&](uint32_t index) {
-      const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
-      return std::pair(!workspace.mechanism_selector.is_in_small_island(contact), index);
-    });
-    contact_indices.resize(kSweepCountMax);
-  }
+  const std::span<const uint32_t> contact_indices =
+      workspace.closing_contacts[static_cast<size_t>(kKind)];
   for (size_t first = 0; first < contact_indices.size(); first += kLaneCount) {
     uint32_t targets[kLaneCount];
     uint16_t indices_a[kLaneCount];
@@ -399,7 +386,7 @@ void sweep_pairs(const State& state, Workspace& workspace) {
   ContactGraph& graph = workspace.graph;
   for (const uint32_t index : contact_indices) {
     graph.get_manifolds()[index].first_point.is_exact_impact =
-        is_exact_impact(state, workspace, graph.get_contacts()[index]) ? 1 : 0;
+        is_exact_impact(state, workspace, index) ? 1 : 0;
   }
 }
 
@@ -485,7 +472,7 @@ PairSweep sweep_any_pair(const State& state, PairKind kind, const Pair& pair,
   return kFunctionByKind[static_cast<size_t>(kind)](state, pair, bodies);
 }
 
-void refine_manifolds(const State& state, const MechanismSelector& selector, ContactGraph& graph) {
+void refine_manifolds(const State& state, IndexRange contact_indices, ContactGraph& graph) {
   constexpr std::array kFunctionByKind = {compute_midstep_manifold<PairKind::kCircles>,
                                           compute_midstep_manifold<PairKind::kBoxAndCircle>,
                                           compute_midstep_manifold<PairKind::kPolygonAndCircle>,
@@ -494,11 +481,8 @@ void refine_manifolds(const State& state, const MechanismSelector& selector, Con
   // A greater change means that another corner or edge touches by then.
   constexpr int32_t kCosineMin = to_q<30>(0.99);
   constexpr int32_t kArmChangeMax = to_q<kArmFractionBits>(0.25);
-  for (uint32_t index = 0; index < graph.get_contacts().size(); ++index) {
+  for (const uint32_t index : contact_indices) {
     const ContactGraph::Contact contact = graph.get_contacts()[index];
-    if (!selector.is_in_refined_island(contact)) {
-      continue;
-    }
     const std::optional<int> point_index = find_pivot_point(state, graph, index);
     if (!point_index) {
       continue;
@@ -511,6 +495,7 @@ void refine_manifolds(const State& state, const MechanismSelector& selector, Con
     if (physics::project(midstep.frame.normal, manifold.frame.normal) > kCosineMin &&
         std::max(std::abs(moved.arm_a - point.arm_a), std::abs(moved.arm_b - point.arm_b)) <
             kArmChangeMax) {
+      graph.save_start_manifold(index);
       manifold.frame = midstep.frame;
       point.arm_a = moved.arm_a;
       point.arm_b = moved.arm_b;
@@ -574,8 +559,7 @@ void mark_landings(const State& state, Workspace& workspace) {
     for (const std::vector<uint32_t>& contact_indices : workspace.closing_contacts) {
       for (const uint32_t index : contact_indices) {
         if (is_landing(index)) {
-          const uint32_t root =
-              workspace.partition.find_root(workspace.graph.get_contacts()[index].index_a);
+          const uint32_t root = workspace.island_table.get_contact_root(index);
           visit(index, workspace.island_counts[root].landing_count);
         }
       }
@@ -598,14 +582,11 @@ PairSweep sweep_pair(const State& state, PairKind kind, const Pair& pair,
 }
 
 void refine_contacts(const State& state, Workspace& workspace) {
-  workspace.start_manifolds.clear();
-  if (workspace.mechanism_selector.has_refined_contacts()) {
-    const auto manifolds = workspace.graph.get_manifolds().first(state.contact_count);
-    workspace.start_manifolds.assign(manifolds.begin(), manifolds.end());
-    HWY_DYNAMIC_DISPATCH(refine_manifolds)(state, workspace.mechanism_selector, workspace.graph);
-  }
-  for (const uint32_t index : workspace.mechanism_selector.get_small_island_contacts()) {
-    mark_open_contact(workspace.graph, index);
+  const IslandTable& table = workspace.island_table;
+  for (const uint16_t root : table.get_roots()) {
+    if (const Island& island = table.get_island(root); island.method.is_refined) {
+      HWY_DYNAMIC_DISPATCH(refine_manifolds)(state, table.get_contacts(island), workspace.graph);
+    }
   }
 }
 

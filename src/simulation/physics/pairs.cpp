@@ -22,19 +22,11 @@ bool has_room_for_pair(const State& state, const BodyProperties& a, const BodyPr
          std::min(a.pair_count, b.pair_count) < kCrowdedPairCount;
 }
 
-/// Returns the bodies near body `index`, or just the static ones if there are too many.
-std::span<uint16_t> find_neighbors(const State& state, BodyIndex index, PairSearch& search) {
-  for (const BoxTree::Filter filter : {BoxTree::Filter::kAll, BoxTree::Filter::kStatic}) {
-    if (const auto neighbors = search.budget.query(state, state.bounds[index].box, filter)) {
-      return *neighbors;
-    }
-    search.deferred_bodies.insert(index);
-  }
-  return {};
-}
-
-void find_body_pairs(State& state, BodyIndex index, PairSearch& search) {
-  std::span<uint16_t> neighbors = find_neighbors(state, index, search);
+void find_body_pairs(State& state, Workspace& workspace, BodyIndex index,
+                     BodySet& deferred_bodies) {
+  std::span<uint16_t> neighbors = workspace.query_results;
+  neighbors =
+      neighbors.first(state.tree.query(state.bounds[index].box, BoxTree::Filter::kAll, neighbors));
   // Removes the body itself without a branch, which would be mispredicted once per query.
   size_t other_count = 0;
   for (const uint16_t neighbor : neighbors) {
@@ -49,16 +41,18 @@ void find_body_pairs(State& state, BodyIndex index, PairSearch& search) {
   for (const uint16_t neighbor : neighbors) {
     // Rejecting here spares a crowd the lookups and the sorting.
     if (may_lack_room && !has_room_for_pair(state, properties, state.properties[neighbor])) {
-      search.deferred_bodies.insert(index);
+      deferred_bodies.insert(index);
       continue;
     }
     neighbors[new_count] = neighbor;
     new_count += !state.pair_keys.contains(get_pair_key(index, neighbor)) ? 1 : 0;
   }
-  std::sort(neighbors.begin(), neighbors.begin() + static_cast<ptrdiff_t>(new_count));
+  sort_by_id(neighbors.first(new_count), state.properties);
   for (const uint16_t neighbor : neighbors.first(new_count)) {
     Pair pair{static_cast<uint16_t>(index), neighbor};
-    if (!is_pair_ordered(state, index, neighbor)) {
+    if (const BodyProperties& other = state.properties[neighbor];
+        properties.shape_type == other.shape_type ? properties.id > other.id
+                                                  : properties.shape_type < other.shape_type) {
       std::swap(pair.index_a, pair.index_b);
     }
     if (!is_pair_ordered(state, pair.index_a, pair.index_b) ||
@@ -68,21 +62,37 @@ void find_body_pairs(State& state, BodyIndex index, PairSearch& search) {
     if (has_room_for_pair(state, properties, state.properties[neighbor])) {
       append_pair(state, get_pair_kind(state, pair), pair);
     } else {
-      search.deferred_bodies.insert(index);
+      deferred_bodies.insert(index);
     }
   }
 }
 
-bool is_pair_needed(const State& state, const Pair& pair) {
-  if (state.has_obsolete_pairs && (state.vacated_indices.contains(pair.index_a) ||
-                                   state.vacated_indices.contains(pair.index_b) ||
-                                   is_collision_disabled(state, pair.index_a, pair.index_b))) {
-    return false;
+template <typename Predicate>
+void retain_pairs(State& state, const Predicate& is_needed) {
+  bool has_released_memory = false;
+  for (PairList& list : state.pair_lists) {
+    size_t kept_count = 0;
+    for (size_t index = 0; index < list.pairs.size(); ++index) {
+      const Pair pair = list.pairs[index];
+      if (is_needed(pair)) {
+        list.pairs[kept_count] = pair;
+        list.materials[kept_count++] = list.materials[index];
+      } else {
+        --state.properties[pair.index_a].pair_count;
+        --state.properties[pair.index_b].pair_count;
+        state.pair_keys.erase(get_pair_key(pair.index_a, pair.index_b));
+      }
+    }
+    list.pairs.resize(kept_count);
+    list.materials.resize(kept_count);
+    if (list.pairs.capacity() > std::max(kRetainedPairCapacity, 8 * kept_count)) {
+      list = PairList(list);
+      has_released_memory = true;
+    }
   }
-  const bool is_awake_a = state.awake_bodies.contains(pair.index_a);
-  const bool is_awake_b = state.awake_bodies.contains(pair.index_b);
-  const bool overlaps = state.bounds[pair.index_a].box.overlaps(state.bounds[pair.index_b].box);
-  return (is_awake_a || is_awake_b) && overlaps;
+  if (has_released_memory) {
+    state.pair_keys.rehash();
+  }
 }
 
 }  // namespace
@@ -91,7 +101,7 @@ bool is_pair_ordered(const State& state, BodyIndex index_a, BodyIndex index_b) {
   const BodyProperties& a = state.properties[index_a];
   const BodyProperties& b = state.properties[index_b];
   return (a.type == BodyType::kDynamic || b.type == BodyType::kDynamic) &&
-         (a.shape_type == b.shape_type ? index_a < index_b : a.shape_type > b.shape_type);
+         a.shape_type >= b.shape_type;
 }
 
 PairKind get_pair_kind(const State& state, const Pair& pair) {
@@ -125,42 +135,35 @@ void append_pair(State& state, PairKind kind, const Pair& pair) {
        .immovable_mask = a.type == b.type ? 0 : -1});
 }
 
-void find_pairs(State& state, PairSearch& search) {
-  state.unpaired_bodies.for_each([&](BodyIndex index) {
-    state.unpaired_bodies.erase(index);
-    find_body_pairs(state, index, search);
-  });
+void find_pairs(State& state, Workspace& workspace, BodySet& deferred_bodies) {
+  size_t body_count = 0;
+  state.unpaired_bodies.for_each(
+      [&](BodyIndex index) { workspace.sorted_bodies[body_count++] = index; });
+  state.unpaired_bodies.clear();
+  const std::span<uint16_t> bodies = std::span(workspace.sorted_bodies).first(body_count);
+  sort_by_id(bodies, state.properties);
+  for (const BodyIndex index : bodies) {
+    find_body_pairs(state, workspace, index, deferred_bodies);
+  }
 }
 
 void prune_pairs(State& state) {
-  bool has_released_memory = false;
-  for (PairList& list : state.pair_lists) {
-    size_t kept_count = 0;
-    for (size_t index = 0; index < list.pairs.size(); ++index) {
-      const Pair pair = list.pairs[index];
-      if (is_pair_needed(state, pair)) {
-        list.pairs[kept_count] = pair;
-        list.materials[kept_count++] = list.materials[index];
-      } else {
-        --state.properties[pair.index_a].pair_count;
-        --state.properties[pair.index_b].pair_count;
-        state.pair_keys.erase(get_pair_key(pair.index_a, pair.index_b));
-      }
-    }
-    list.pairs.resize(kept_count);
-    list.materials.resize(kept_count);
-    if (list.pairs.capacity() > std::max(kRetainedPairCapacity, 8 * kept_count)) {
-      list = PairList(list);
-      has_released_memory = true;
-    }
-  }
-  if (has_released_memory) {
-    state.pair_keys.rehash();
-  }
-  if (state.has_obsolete_pairs) {
-    state.has_obsolete_pairs = false;
-    state.vacated_indices = {};
-  }
+  retain_pairs(state, [&](const Pair& pair) {
+    const bool is_awake_a = state.awake_bodies.contains(pair.index_a);
+    const bool is_awake_b = state.awake_bodies.contains(pair.index_b);
+    const bool overlaps = state.bounds[pair.index_a].box.overlaps(state.bounds[pair.index_b].box);
+    return (is_awake_a || is_awake_b) && overlaps;
+  });
+}
+
+void delete_obsolete_pairs(State& state) {
+  retain_pairs(state, [&](const Pair& pair) {
+    return !state.vacated_indices.contains(pair.index_a) &&
+           !state.vacated_indices.contains(pair.index_b) &&
+           !is_collision_disabled(state, pair.index_a, pair.index_b);
+  });
+  state.has_obsolete_pairs = false;
+  state.vacated_indices.clear();
 }
 
 }  // namespace tickarena::physics

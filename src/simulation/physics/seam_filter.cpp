@@ -89,11 +89,10 @@ bool is_covered(const State& state, const Obstacle& obstacle, const Obstacle& su
 
 SeamFilter::SeamFilter() {
   candidates_.reserve(kContactListCapacity);
-  entries_.reserve(kContactListCapacity);
   covered_contacts_.reserve(kContactListCapacity);
 }
 
-void SeamFilter::select_candidates(const State& state, const MechanismSelector& selector,
+void SeamFilter::select_candidates(const State& state, const IslandTable& islands,
                                    const ContactGraph& graph) {
   size_t selected_count = 0;
   for (const Candidate candidate : candidates_) {
@@ -104,7 +103,9 @@ void SeamFilter::select_candidates(const State& state, const MechanismSelector& 
     // A body that is not dynamic has no colors.
     const uint32_t colors = graph.get_used_colors(moving_index);
     const Fixed surface_speed_min =
-        selector.is_in_refined_island(contact) ? 0 : kDynamicSurfaceSpeedMin;
+        islands.get_contact_island(candidate.contact_index).method.is_refined
+            ? 0
+            : kDynamicSurfaceSpeedMin;
     const int64_t speed_min =
         std::max<int64_t>(kSurfaceSpeedRatio * std::min(speed_a, speed_b),
                           graph.has_two_immovable_contacts(moving_index) ? 0 : surface_speed_min);
@@ -114,39 +115,23 @@ void SeamFilter::select_candidates(const State& state, const MechanismSelector& 
                                                                                              : 0;
   }
   candidates_.resize(selected_count);
-  for (const Candidate& candidate : candidates_) {
-    moving_bodies_.insert(candidate.moving_index);
-    first_entries_[candidate.moving_index] = kEndOfList;
-  }
 }
 
-void SeamFilter::disable_covered_contacts(const State& state, const MechanismSelector& selector,
+void SeamFilter::disable_covered_contacts(const State& state, const IslandTable& islands,
                                           ContactGraph& graph) {
-  select_candidates(state, selector, graph);
-  if (candidates_.empty()) {
-    return;
-  }
-  const std::span<const ContactGraph::Contact> contacts = graph.get_contacts();
-  for (uint32_t contact_index = 0; contact_index < contacts.size(); ++contact_index) {
-    for (const BodyIndex index :
-         {contacts[contact_index].index_a, contacts[contact_index].index_b}) {
-      if (moving_bodies_.contains(index)) {
-        entries_.push_back({contact_index, first_entries_[index]});
-        first_entries_[index] = static_cast<uint32_t>(entries_.size() - 1);
-      }
-    }
-  }
-  for (const auto [contact_index, moving_index] : candidates_) {
-    moving_bodies_.erase(moving_index);
-    const Obstacle obstacle(graph, contact_index, moving_index);
-    uint32_t entry = first_entries_[moving_index];
-    for (uint32_t count = 0; count < kCoverCountMax && entry != kEndOfList; ++count) {
-      if (is_covered(state, obstacle, {graph, entries_[entry].contact_index, moving_index},
-                     moving_index)) {
-        covered_contacts_.push_back(contact_index);
-        break;
-      }
-      entry = entries_[entry].next_entry;
+  select_candidates(state, islands, graph);
+  for (const Candidate candidate : candidates_) {
+    const Obstacle obstacle(graph, candidate.contact_index, candidate.moving_index);
+    uint32_t cover_count = 0;
+    bool has_cover = false;
+    graph.for_each_contact(candidate.moving_index, [&](uint32_t contact_index) {
+      has_cover =
+          has_cover || (cover_count++ < kCoverCountMax &&
+                        is_covered(state, obstacle, {graph, contact_index, candidate.moving_index},
+                                   candidate.moving_index));
+    });
+    if (has_cover) {
+      covered_contacts_.push_back(candidate.contact_index);
     }
   }
   // Only now, because a covered tile still covers the one behind it.
@@ -156,7 +141,6 @@ void SeamFilter::disable_covered_contacts(const State& state, const MechanismSel
   }
   covered_contacts_.clear();
   candidates_.clear();
-  entries_.clear();
 }
 
 }  // namespace tickarena::physics

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "simulation/physics/contact_graph.hpp"
-#include "simulation/physics/mechanism_selector.hpp"
+#include "simulation/physics/island_table.hpp"
 
 namespace tickarena::physics {
 
@@ -18,32 +18,20 @@ class SeamFilter {
   void add_candidate(uint32_t contact_index) { candidates_.push_back({contact_index, 0}); }
 
   /// Examines and forgets the candidates. The manifolds of `graph` must be final.
-  void disable_covered_contacts(const State& state, const MechanismSelector& selector,
+  void disable_covered_contacts(const State& state, const IslandTable& islands,
                                 ContactGraph& graph);
 
  private:
-  static constexpr uint32_t kEndOfList = UINT32_MAX;
-
   struct Candidate {
     uint32_t contact_index;
     /// The faster of the two bodies.
     BodyIndex moving_index;
   };
 
-  struct ListEntry {
-    uint32_t contact_index;
-    uint32_t next_entry;
-  };
-
   /// Keeps the candidates in which a body with further contacts moves along a much slower one.
-  void select_candidates(const State& state, const MechanismSelector& selector,
-                         const ContactGraph& graph);
+  void select_candidates(const State& state, const IslandTable& islands, const ContactGraph& graph);
 
   std::vector<Candidate> candidates_;
-  BodySet moving_bodies_;
-  /// By body index, the list of contacts of each of `moving_bodies_`, in `entries_`.
-  std::vector<uint32_t> first_entries_ = std::vector<uint32_t>(kBodyCountMax);
-  std::vector<ListEntry> entries_;
   std::vector<uint32_t> covered_contacts_;
 };
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "simulation/physics/bit_set.hpp"
@@ -131,7 +133,7 @@ struct Polygon {
 };
 
 /// Two bodies whose boxes overlap or recently did. At least one is awake and one is dynamic. Body A
-/// has the greater shape type, or else the lower index.
+/// has the greater shape type, or else the lower id, unless the pair predates an upgrade.
 struct Pair {
   uint16_t index_a = 0;
   uint16_t index_b = 0;
@@ -215,6 +217,7 @@ struct Joint {
 };
 
 using BodySet = BitSet<kBodyCountMax>;
+using JointSet = BitSet<kJointCountMax>;
 
 /// The fields that every step reads come first, ahead of the bit sets, so that they share a few
 /// cache lines.
@@ -257,8 +260,18 @@ struct alignas(64) State {
   /// since. Their overlaps are those of soft contacts, so stiff ones would lift the pile.
   BodySet soft_bodies;
   /// Derived.
-  BitSet<kJointCountMax> awake_joints;
+  JointSet awake_joints;
 };
+
+/// Sorts `indices` into State::properties or State::joints in the order of creation. No result may
+/// depend on the order of the indices themselves, because a distant removal frees a lower one.
+template <typename Record>
+void sort_by_id(std::span<uint16_t> indices, const std::vector<Record>& records) {
+  const auto get_id = [&](uint16_t index) { return records[index].id.value; };
+  if (!std::ranges::is_sorted(indices, {}, get_id)) {
+    std::ranges::sort(indices, {}, get_id);
+  }
+}
 
 /// Returns a Q1.30 value that is evenly distributed over (-1/2, 1/2) from step to step, and over
 /// the values of `substep`. Added before rounding, it makes a fraction of a unit count on average.

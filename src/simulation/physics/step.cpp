@@ -1,9 +1,12 @@
 #include "simulation/physics/accuracy.hpp"
+#include "simulation/physics/contact_batches.hpp"
 #include "simulation/physics/contact_solver.hpp"
 #include "simulation/physics/departures.hpp"
+#include "simulation/physics/energy_limiter.hpp"
 #include "simulation/physics/engine.hpp"
 #include "simulation/physics/integrator.hpp"
 #include "simulation/physics/joint_solver.hpp"
+#include "simulation/physics/method_selector.hpp"
 #include "simulation/physics/narrow_phase.hpp"
 #include "simulation/physics/pairs.hpp"
 #include "simulation/physics/queries.hpp"
@@ -27,30 +30,39 @@ void list_awake_bodies(State& state) {
 /// A contact wakes an island within the same step, and that island's contacts may wake others.
 void build_contact_graph(State& state, Workspace& workspace) {
   ContactGraph& graph = workspace.graph;
-  PairSearch search;
+  BodySet deferred_bodies;
   PairCursors cursors{};
   uint32_t round_count = 0;
   do {
-    find_pairs(state, search);
+    find_pairs(state, workspace, deferred_bodies);
     find_contacts(state, workspace, cursors);
     ++round_count;
   } while (!state.unpaired_bodies.is_empty());
   if (round_count > 1) {
     list_awake_bodies(state);
   }
-  state.unpaired_bodies = search.deferred_bodies;
+  state.unpaired_bodies = deferred_bodies;
   state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
   workspace.motion_clamp.record_overlaps(graph);
-  workspace.island_table.find_impacts(state, workspace);
-  workspace.mechanism_selector.classify_islands(state, workspace);
+  workspace.initial_contact_count = state.contact_count;
+}
+
+void find_islands(const State& state, Workspace& workspace) {
+  workspace.joint_indices.clear();
+  state.awake_joints.for_each([&](uint32_t index) { workspace.joint_indices.push_back(index); });
+  sort_by_id(workspace.joint_indices, state.joints);
+  workspace.island_table.find_islands(state, workspace.graph, workspace.joint_indices,
+                                      workspace.partition);
+  select_methods(state, workspace);
+}
+
+void adjust_contacts(State& state, Workspace& workspace) {
   sweep_contacts(state, workspace);
-  workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
+  workspace.seam_filter.disable_covered_contacts(state, workspace.island_table, workspace.graph);
   find_departures(state, workspace);
   refine_contacts(state, workspace);
-  workspace.energy_limiter.select_islands(state, workspace);
-  workspace.stiffness_selector.select_factors(state, workspace);
-  workspace.stiffness_selector.limit_warm_start(state, workspace);
-  graph.build_groups(workspace.stiffness_selector.get_contact_order());
+  mark_exact_impacts(state, workspace);
+  limit_jam_impulses(state, workspace);
 }
 
 void record_start_poses(const State& state, Workspace& workspace) {
@@ -61,7 +73,9 @@ void record_start_poses(const State& state, Workspace& workspace) {
 }
 
 void apply_impacts(State& state, Workspace& workspace, int substep) {
-  if (workspace.has_impacts && solve_impacts(state, workspace, substep)) {
+  if (workspace.has_impacts && workspace.impact_solver.solve_substep(state, workspace, substep)) {
+    workspace.contact_refresher.update_constraints(state, workspace);
+    update_contact_separations(workspace);
     absorb_impacts(state, workspace);
   }
 }
@@ -81,34 +95,35 @@ void move_bodies(State& state, Workspace& workspace, int substep) {
   }
 }
 
-void solve_constraints(State& state, Workspace& workspace) {
+void prepare_constraints(State& state, Workspace& workspace) {
   prepare_joints(state, workspace);
-  MechanismSolver& mechanisms = workspace.mechanism_solver;
-  mechanisms.begin_step(state);
-  mechanisms.prepare_mechanisms(state, workspace);
+  workspace.mechanism_solver.prepare_mechanisms(state, workspace);
   workspace.joint_block_solver.select_joints(state, workspace);
-  workspace.island_projector.begin_step();
   prepare_contacts(state, workspace);
-  workspace.has_impacts |= mechanisms.has_mechanisms() || workspace.energy_limiter.has_islands();
   workspace.contact_refresher.begin_step();
   record_start_poses(state, workspace);
   begin_integration(state, workspace);
+}
+
+void solve_constraints(State& state, Workspace& workspace) {
+  MechanismSolver& mechanisms = workspace.mechanism_solver;
   for (int substep = 0; substep < kSubstepCount; ++substep) {
     begin_substep(state, workspace, substep == 0);
     if (substep == 0) {
       warm_start_contacts(workspace);
+    } else {
+      release_contacts(state, workspace, substep);
     }
     warm_start_joints(workspace);
-    release_contacts(workspace, substep);
     apply_impacts(state, workspace, substep);
     solve_joints(workspace, SolverPass::kPush);
-    workspace.joint_block_solver.solve_block(state, workspace, /*corrects_errors=*/true);
+    workspace.joint_block_solver.solve_blocks(state, workspace, /*corrects_errors=*/true);
     solve_contacts(state, workspace, SolverPass::kPush);
     move_bodies(state, workspace, substep);
     solve_joints(workspace, SolverPass::kRelax);
-    workspace.joint_block_solver.solve_block(state, workspace, /*corrects_errors=*/false);
+    workspace.joint_block_solver.solve_blocks(state, workspace, /*corrects_errors=*/false);
     solve_contacts(state, workspace, SolverPass::kRelax);
-    workspace.energy_limiter.limit_energies(state, workspace);
+    limit_energies(state, workspace);
     if (mechanisms.has_mechanisms()) {
       // The kernels may take over, so their warm start must stay that of their own impulses.
       toggle_warm_start_tracking(state, workspace);
@@ -116,9 +131,9 @@ void solve_constraints(State& state, Workspace& workspace) {
       toggle_warm_start_tracking(state, workspace);
     }
   }
-  finish_contacts(state, workspace, /*is_final=*/true);
+  finish_contacts(state, workspace);
   mechanisms.store_impulses(state, workspace);
-  if (has_island_projection(state) && workspace.island_table.has_projectable_island()) {
+  if (has_island_projection(state)) {
     workspace.island_projector.project_islands(state, workspace);
   }
   finish_joints(workspace);
@@ -133,7 +148,7 @@ void Engine::step() {
   state.moved_body_count = 0;
   state.contact_count = 0;
   if (state.has_obsolete_pairs) {
-    prune_pairs(state);
+    delete_obsolete_pairs(state);
   }
   if (state.awake_bodies.is_empty()) {
     return;
@@ -144,6 +159,9 @@ void Engine::step() {
   refit_boxes(state);
   state.tree.rebuild_if_degraded(BoxTree::Usage::kStep);
   build_contact_graph(state, workspace);
+  find_islands(state, workspace);
+  adjust_contacts(state, workspace);
+  prepare_constraints(state, workspace);
   const uint32_t awake_count = state.moved_body_count;
   solve_constraints(state, workspace);
   if (state.moved_body_count != awake_count) {
@@ -151,7 +169,6 @@ void Engine::step() {
   }
   stop_at_static_bodies(state, workspace.sweeps);
   workspace.motion_clamp.clamp_motions(state, workspace);
-  // Pruning decides the order of later pairs, so its time must not depend on a distant island.
   if (state.step_count % kSleepPeriod == 0) {
     put_islands_to_sleep(state, workspace);
     prune_pairs(state);

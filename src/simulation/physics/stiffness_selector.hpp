@@ -12,25 +12,27 @@ struct Workspace;
 
 /// The greatest factor on the stiffness of a contact.
 inline constexpr int32_t kStiffnessFactorMax = 16;
-/// The sum of the stiffness factors of a step's coupled contacts, unless there are more of those.
+/// The sum of the stiffness factors of an island's contacts, unless there are more of those.
 inline constexpr int64_t kStiffnessBudget = 32'768;
 
 /// Removes the bodies that exceed 1 m/s from State::soft_bodies.
 void update_soft_bodies(State& state);
 
+/// Limits the warm start in the islands that touch a kinematic body: the impulses of a jam would
+/// eject a body as soon as one of them is missing.
+void limit_jam_impulses(State& state, const Workspace& workspace);
+
 /// Selects the factor by which each contact is stiffer than the kernels' softest. A contact is
-/// stable only with that many iterations per pass, so the factors share a budget.
-///
-/// Every island may use an equal part of the budget, so only the largest ones get softer. They do
-/// so gradually, because a sudden rise of the stiffness would throw a load upward.
+/// stable only with that many iterations per pass, so those of an island share a budget. A large
+/// island gets softer gradually, because a sudden rise of the stiffness would throw a load upward.
 class StiffnessSelector {
  public:
-  /// Follows MechanismSelector::classify_islands(), and precedes ContactGraph::build_groups().
-  void select_factors(const State& state, const Workspace& workspace);
-
-  /// Follows the first select_factors() of a step. Limits the warm start in the islands that touch
-  /// a kinematic body: the impulses of a jam would eject a body as soon as one of them is missing.
-  void limit_warm_start(State& state, const Workspace& workspace) const;
+  /// Selects the factors of the contacts from `first_contact_index` on. Returns their indices by
+  /// descending iteration count, which are valid until the next call. Follows select_methods().
+  std::span<const uint16_t> select_factors(const State& state, const Workspace& workspace,
+                                           uint32_t first_contact_index);
+  /// Selects the factor of a contact again, after its island has changed.
+  void update_factor(const State& state, const Workspace& workspace, uint32_t contact_index);
 
   /// Returns the Q1.30 inverse of the contact's factor.
   [[nodiscard]] int32_t get_compliance(uint32_t contact_index) const {
@@ -39,11 +41,6 @@ class StiffnessSelector {
   [[nodiscard]] int32_t get_iteration_count(uint32_t contact_index) const {
     return contacts_[contact_index].iteration_count;
   }
-  [[nodiscard]] int32_t get_iteration_count_max() const {
-    return order_.empty() ? 1 : get_iteration_count(order_.front());
-  }
-  /// Returns the indices of all contacts, by descending iteration count.
-  [[nodiscard]] std::span<const uint32_t> get_contact_order() const { return order_; }
 
  private:
   struct Stiffness {
@@ -51,12 +48,13 @@ class StiffnessSelector {
     int32_t iteration_count = 1;
   };
 
-  void sort_contacts(uint32_t contact_count);
+  static Stiffness select_stiffness(const State& state, const Workspace& workspace,
+                                    uint32_t contact_index);
+  std::span<const uint16_t> sort_contacts(uint32_t first_contact_index, uint32_t contact_count);
 
   /// By contact index.
   std::vector<Stiffness> contacts_;
-  std::vector<uint32_t> order_storage_;
-  std::span<const uint32_t> order_;
+  std::vector<uint16_t> order_storage_;
 };
 
 }  // namespace tickarena::physics

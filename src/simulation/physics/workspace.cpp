@@ -7,7 +7,8 @@ Workspace::Workspace() {
     contact_indices.reserve(kContactListCapacity);
   }
   rolling_contacts.reserve(kContactListCapacity);
-  start_manifolds.reserve(kContactListCapacity);
+  departing_contacts.reserve(kContactListCapacity);
+  joint_indices.reserve(kJointCountMax);
 }
 
 Workspace& get_thread_workspace() {

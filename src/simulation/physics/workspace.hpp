@@ -1,21 +1,19 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "simulation/physics/contact_batch_store.hpp"
 #include "simulation/physics/contact_graph.hpp"
 #include "simulation/physics/contact_refresher.hpp"
-#include "simulation/physics/energy_limiter.hpp"
 #include "simulation/physics/impact_solver.hpp"
 #include "simulation/physics/island_projector.hpp"
 #include "simulation/physics/island_table.hpp"
 #include "simulation/physics/joint_block_solver.hpp"
 #include "simulation/physics/joint_graph.hpp"
-#include "simulation/physics/mechanism_selector.hpp"
 #include "simulation/physics/mechanism_solver.hpp"
 #include "simulation/physics/memory.hpp"
 #include "simulation/physics/motion_clamp.hpp"
@@ -60,12 +58,11 @@ struct Workspace {
   std::vector<Pose> start_poses = std::vector<Pose>(kBodyCountMax);
   IslandTable island_table;
   IslandProjector island_projector;
+  ImpactQueue impact_queue;
   ImpactSolver impact_solver;
   ContactRefresher contact_refresher;
-  MechanismSelector mechanism_selector;
   MechanismSolver mechanism_solver;
   StiffnessSelector stiffness_selector;
-  EnergyLimiter energy_limiter;
   JointBlockSolver joint_block_solver;
   DirectSolver direct_solver;
   BodyPartition partition;
@@ -77,22 +74,23 @@ struct Workspace {
   std::array<std::vector<uint32_t>, kPairKindCount> closing_contacts;
   /// The contacts of balls that move along a static box or polygon.
   std::vector<uint32_t> rolling_contacts;
-  /// The values of Manifold::Point::release_substep in this step.
-  std::bitset<kSubstepCount> release_substeps;
+  /// The contacts that have a Manifold::Point::release_substep.
+  std::vector<uint16_t> departing_contacts;
   ContactGraph graph;
-  /// The manifolds of `graph` before refine_contacts(). Empty if that refines none.
-  std::vector<Manifold> start_manifolds;
+  /// ContactRefresher has added the contacts from this index on.
+  uint32_t initial_contact_count = 0;
+  /// The awake joints in the order of their ids, and then those that have woken within the step.
+  std::vector<uint16_t> joint_indices;
   JointGraph joint_graph;
   AlignedBuffer body_batches;
-  AlignedBuffer contact_batches;
+  ContactBatchStore contact_batches;
   AlignedBuffer joint_batches;
   uint32_t joint_batch_count = 0;
   /// By joint index, the lane of an awake joint, counted over all of `joint_batches`.
   std::vector<uint32_t> joint_lanes = std::vector<uint32_t>(kJointCountMax);
-  /// The bodies of awake springs and running motors. Valid unless `joint_batch_count` is zero.
+  /// The bodies of awake springs and running motors.
   BodySet powered_bodies;
-  /// A contact has restitution or an exact impact, or the step has mechanisms or islands of
-  /// `energy_limiter`.
+  /// A contact has restitution or an exact impact, or an island is refined.
   bool has_impacts = false;
   /// Selects the vector width, and so the layout, of `joint_batches`.
   bool has_few_joints = false;
@@ -103,6 +101,8 @@ struct Workspace {
   };
   /// The bodies whose centers may have entered a static body.
   std::vector<Sweep> sweeps;
+  /// For find_pairs().
+  std::vector<uint16_t> sorted_bodies = std::vector<uint16_t>(kBodyCountMax);
   /// The results of a BoxTree query.
   std::vector<uint16_t> query_results = std::vector<uint16_t>(kBodyCountMax);
 };

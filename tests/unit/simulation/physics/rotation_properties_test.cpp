@@ -233,8 +233,8 @@ TEST(RotationProperty, PlankKeepsItsEnergyBesideTwoHundredRockingPlanks) {
   EXPECT_NEAR(measure_rocking_energy(0.5, 0.5, 0.1, 0, /*crowd_kind=*/3), 1, 0.02);
 }
 
-TEST(KnownError, RockingPlankLosesEnergyBesideHundredsOfRockingBodies) {
-  expect_known_error(1 - measure_rocking_energy(0.5, 0.5, 0.1, 0, /*crowd_kind=*/4), 0.02);
+TEST(RotationProperty, PlankKeepsItsEnergyBesideSixHundredRockingPlanks) {
+  EXPECT_NEAR(measure_rocking_energy(0.5, 0.5, 0.1, 0, /*crowd_kind=*/4), 1, 0.02);
 }
 
 /// Returns the deepest overlap of a box with a floor in 10 s.

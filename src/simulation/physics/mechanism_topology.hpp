@@ -1,0 +1,35 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "simulation/physics/island_table.hpp"
+
+namespace tickarena::physics {
+
+struct Workspace;
+
+/// A joint or contact of a mechanism. In ascending order, a chain has a banded matrix.
+struct MechanismConstraint {
+  /// The greater id of its dynamic bodies.
+  uint32_t body_id = 0;
+  bool is_contact = false;
+  /// Zero for a contact.
+  uint32_t joint_id = 0;
+  uint16_t index = 0;
+  /// It is a rigid joint in a loop or between two loops.
+  bool is_in_loop = false;
+
+  auto operator<=>(const MechanismConstraint&) const = default;
+};
+
+/// Returns true if the island's rigid joints form a loop. All bodies that are not dynamic count as
+/// one.
+[[nodiscard]] bool has_joint_loop(const State& state, Workspace& workspace, const Island& island);
+
+/// Replaces `constraints` with those of `island`, in ascending order.
+void list_constraints(const State& state, Workspace& workspace, const Island& island,
+                      std::vector<MechanismConstraint>& constraints);
+
+}  // namespace tickarena::physics
