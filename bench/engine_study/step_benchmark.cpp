@@ -75,7 +75,7 @@ int main(int argument_count, char** arguments) {
   int link_count = 0;
   const bool has_chains = std::sscanf(name.c_str(), "chains_%dx%d", &chain_count, &link_count) == 2;
   bench::BenchmarkScene scene(has_chains ? "pile" : name);
-  Engine engine(scene.get_settings(), std::stoi(arguments[2]));
+  Engine engine(scene.get_settings());
   const Hinges hinges = add_chains(engine, chain_count, link_count);
   for (size_t index = 0; !has_chains && index < scene.get_bodies().size(); ++index) {
     engine.create_body(scene.get_bodies()[index]).value();

@@ -55,7 +55,7 @@ bool is_command_due(size_t tick, size_t rover_index) {
 }
 
 Result<void> measure_stepper(BenchmarkScene scene, Json& report) {
-  physics::Engine engine(scene.get_settings(), physics::kNewestEngineVersion);
+  physics::Engine engine(scene.get_settings());
   for (const physics::BodyDefinition& body : scene.get_bodies()) {
     TICKARENA_RETURN_IF_ERROR(engine.create_body(body));
   }

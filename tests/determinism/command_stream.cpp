@@ -110,14 +110,14 @@ JointDefinition CommandStream::draw_joint(const Engine& engine, BodyIndex index)
   return joint;
 }
 
-Engine CommandStream::create_engine(uint32_t body_count, EngineVersion version) {
+Engine CommandStream::create_engine(uint32_t body_count) {
   Settings settings{.gravity = to_fixed(0, -10)};
   if (profile_ != Profile::kHeap) {
     settings = {.gravity = draw_vector(0, kGravityMax),
                 .linear_damping = draw_value(to_fixed(2), to_fixed(4), 0, kDampingMax),
                 .angular_damping = draw_value(to_fixed(2), to_fixed(4), 0, kDampingMax)};
   }
-  Engine engine(settings, version);
+  Engine engine(settings);
   for (const Fixed offset : {-kArenaHalfExtent, kArenaHalfExtent}) {
     TICKARENA_ASSERT(engine.create_body(make_wall({offset, 0}, kFixedOne / 2, kArenaHalfExtent)));
     TICKARENA_ASSERT(engine.create_body(make_wall({0, offset}, kArenaHalfExtent, kFixedOne / 2)));
@@ -180,7 +180,7 @@ void CommandStream::issue_command(Engine& engine) {
                   static_cast<uint32_t>(hit.distance ^ hit.normal.x));
     record_result(
         engine.overlaps_circle(origin, draw_value(0, kFixedOne, 0, kMovingHalfExtentMax)));
-  } else if (choice == 13 && engine.get_version() > 1) {
+  } else if (choice == 13) {
     adjust_body(engine, index);
   } else {
     const Vector2 force = draw_vector(to_force(500), kForceMax);

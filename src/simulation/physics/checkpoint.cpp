@@ -239,6 +239,25 @@ Result<void> read_state(ByteReader& reader, State& state) {
   return read_pairs(reader, state);
 }
 
+Result<void> read_checkpoint(ByteView checkpoint, EngineVersion expected_version, State& state) {
+  ByteReader reader(checkpoint);
+  if (const auto version = reader.read<EngineVersion>();
+      !reader.has_failed() && version != expected_version) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "physics checkpoint has engine_version={}, expected {}", version,
+                      expected_version);
+  }
+  const Result<void> result = read_state(reader, state);
+  if (reader.has_failed() || (result && !reader.is_complete())) {
+    return make_error(ErrorCode::kCorruptData,
+                      "physics checkpoint of size={} is truncated or malformed", checkpoint.size());
+  }
+  if (!result) {
+    return make_error(ErrorCode::kCorruptData, "physics checkpoint: {}", result.error().message);
+  }
+  return {};
+}
+
 }  // namespace
 
 void Engine::save(Bytes& output) const {
@@ -246,7 +265,7 @@ void Engine::save(Bytes& output) const {
   output.reserve(output.size() + 96 * (state.bodies.size() + state.joints.size() + 1) +
                  sizeof(Pair) * state.pair_keys.get_size());
   ByteWriter writer(output);
-  writer.write(state.version);
+  writer.write(kNewestEngineVersion);
   write_settings(writer, state.settings);
   write_fields(writer, state.step_count, state.contact_count,
                static_cast<uint8_t>(state.has_obsolete_pairs));
@@ -281,20 +300,15 @@ void Engine::save(Bytes& output) const {
 }
 
 Result<Engine> Engine::load(ByteView checkpoint) {
-  ByteReader reader(checkpoint);
   Engine engine{Settings{}};
-  engine.state_->version = reader.read<EngineVersion>();
-  if (!reader.has_failed()) {
-    TICKARENA_RETURN_IF_ERROR(validate_engine_version(engine.state_->version));
-  }
-  const Result<void> result = read_state(reader, *engine.state_);
-  if (reader.has_failed() || (result && !reader.is_complete())) {
-    return make_error(ErrorCode::kCorruptData,
-                      "physics checkpoint of size={} is truncated or malformed", checkpoint.size());
-  }
-  if (!result) {
-    return make_error(ErrorCode::kCorruptData, "physics checkpoint: {}", result.error().message);
-  }
+  TICKARENA_RETURN_IF_ERROR(read_checkpoint(checkpoint, kNewestEngineVersion, *engine.state_));
+  return engine;
+}
+
+Result<Engine> Engine::load_version_3(ByteView checkpoint) {
+  // Versions 3 and 4 save the same fields.
+  Engine engine{Settings{}};
+  TICKARENA_RETURN_IF_ERROR(read_checkpoint(checkpoint, /*expected_version=*/3, *engine.state_));
   return engine;
 }
 

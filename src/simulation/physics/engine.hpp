@@ -67,25 +67,20 @@ struct Statistics {
 
 struct State;
 
-/// A deterministic, integer-only 2D rigid-body world.
+/// A deterministic, integer-only 2D rigid-body world of kNewestEngineVersion.
 ///
-/// Its state is a function of its version and the sequence of calls alone. One thread at a time
+/// Its state is a function of the sequence of calls alone. One thread at a time
 /// may use an engine, and that thread may change between calls. A BodyIndex argument must name an
 /// existing body. A call that returns an error changes nothing.
 class Engine {
  public:
-  /// The arguments must pass validate_settings() and validate_engine_version().
-  explicit Engine(const Settings& settings, EngineVersion version = kEngineVersion);
+  /// `settings` must pass validate_settings().
+  explicit Engine(const Settings& settings);
   /// A copy costs a few memcpy calls, so save() can run on a copy in another thread.
   Engine(const Engine& other);
   Engine(Engine&& other) noexcept;
   Engine& operator=(Engine&& other) noexcept;
   ~Engine();
-
-  [[nodiscard]] EngineVersion get_version() const;
-  /// Continues under the rules of `version`, which must be supported and at least get_version().
-  /// The result depends only on the state. Poses, velocities and sleeping bodies stay as they are.
-  void upgrade_to(EngineVersion version);
 
   /// Assigns ids in sequence from 1. Returns kInvalidArgument or kLimitExceeded.
   /// With `is_asleep`, a dynamic body without velocity sleeps until something wakes it.
@@ -196,6 +191,9 @@ class Engine {
   void save(Bytes& output) const;
   /// Accepts untrusted bytes. Returns kUnsupportedVersion or kCorruptData.
   [[nodiscard]] static Result<Engine> load(ByteView checkpoint);
+  /// The same for a checkpoint of engine version 3. Poses, velocities and sleeping bodies stay as
+  /// they are.
+  [[nodiscard]] static Result<Engine> load_version_3(ByteView checkpoint);
 
   /// Names the first body, joint or contact and the field in which the two states differ.
   [[nodiscard]] std::optional<std::string> find_difference(const Engine& other) const;

@@ -222,7 +222,6 @@ using JointSet = BitSet<kJointCountMax>;
 /// The fields that every step reads come first, ahead of the bit sets, so that they share a few
 /// cache lines.
 struct alignas(64) State {
-  EngineVersion version = 0;
   Settings settings;
   uint64_t step_count = 0;
   uint32_t contact_count = 0;

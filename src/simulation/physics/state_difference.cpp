@@ -99,10 +99,8 @@ std::optional<std::string> Engine::find_difference(const Engine& other) const {
   auto difference =
       left.bodies.size() == right.bodies.size() ? compare_bodies(left, right) : std::nullopt;
   if (!difference) {
-    difference = compare_fields(left, right, [](const State& state, FieldList& list) {
-      list("engine_version", state.version);
-      visit_engine_fields(state, list);
-    });
+    difference = compare_fields(
+        left, right, [](const State& state, FieldList& list) { visit_engine_fields(state, list); });
   }
   if (!difference) {
     difference = compare_joints(left, right);

@@ -152,9 +152,7 @@ Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
   if (body_id) {
     state.ownership.body_owners.assign(*body_id, owner);
     state.ownership.rovers.assign(owner, *body_id);
-    if (state.engine.get_version() >= 2) {
-      state.rover_starts.assign(*body_id, pose);
-    }
+    state.rover_starts.assign(*body_id, pose);
   }
   return body_id;
 }

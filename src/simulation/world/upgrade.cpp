@@ -9,10 +9,7 @@ Result<physics::Engine> upgrade_engine(frozen::physics::Engine frozen_engine) {
   frozen_engine.upgrade_to(frozen::physics::kNewestEngineVersion);
   Bytes checkpoint;
   frozen_engine.save(checkpoint);
-  Result<physics::Engine> engine = physics::Engine::load(checkpoint);
-  TICKARENA_RETURN_IF_ERROR(engine);
-  engine->upgrade_to(physics::kNewestEngineVersion);
-  return engine;
+  return physics::Engine::load_version_3(checkpoint);
 }
 
 Result<WorldState> upgrade_state(const frozen::world::WorldState& frozen_state) {

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <fstream>
 #include <thread>
 
 #include "determinism/command_stream.hpp"
@@ -123,40 +122,6 @@ TEST(Checkpoint, EveryTruncationAndAnExtraByteAreRefused) {
   EXPECT_FALSE(Engine::load(checkpoint + "x").has_value());
 }
 
-// The file holds Replica(Profile::kHeap, 31, 100) after 170 ticks, as engine version 1 saved it.
-TEST(Checkpoint, RecordingOfEngineVersionOneStillLoadsAndContinues) {
-  std::ifstream file(TICKARENA_PHYSICS_RECORDING, std::ios::binary);
-  const Bytes checkpoint{std::istreambuf_iterator<char>(file), {}};
-  Engine engine = Engine::load(checkpoint).value();
-  EXPECT_TRUE(save_engine(engine) == checkpoint);
-  for (int step = 0; step < 600; ++step) {
-    engine.step();
-  }
-  EXPECT_EQ(engine.compute_hash(), 0x74eee5ae6b7c3438U);
-}
-
-TEST(Checkpoint, UpgradeDependsOnlyOnTheState) {
-  CommandStream stream(Profile::kHeap, 3);
-  Engine engine = stream.create_engine(100, 1);
-  for (int tick = 0; tick < 100; ++tick) {
-    engine.step();
-    stream.issue_commands(engine);
-  }
-  Engine loaded = Engine::load(save_engine(engine)).value();
-  EXPECT_EQ(loaded.get_version(), 1);
-  engine.upgrade_to(2);
-  EXPECT_NE(engine.compute_hash(), loaded.compute_hash());
-  EXPECT_EQ(engine.find_difference(loaded), "engine_version is 2 and 1");
-  loaded.upgrade_to(2);
-  loaded = Engine::load(save_engine(loaded)).value();
-  EXPECT_EQ(loaded.get_version(), 2);
-  for (int step = 0; step < 100; ++step) {
-    engine.step();
-    loaded.step();
-  }
-  expect_equal_engines(engine, loaded);
-}
-
 TEST(Checkpoint, RelocatedBodyStopsReleasesItsLoadAndReloads) {
   TestWorld world(kSideView);
   const BodyIndex floor = world.add_floor();
@@ -226,26 +191,6 @@ TEST(StateHash, CoversEverySavedField) {
     }
   }
   EXPECT_GT(accepted_count, checkpoint.size() / 2);
-}
-
-TEST(StateHash, VersionTwoShowsACorruptAwakeBodyAtOnceAndASleeperWithinTheScrubPeriod) {
-  for (const bool is_asleep : {false, true}) {
-    TestWorld world(kTopDown, 2);
-    for (int index = 0; index < 700; ++index) {
-      world.add_body({.shape = make_ball(0.2), .position = to_fixed(0.5 * index, 0)}, is_asleep);
-    }
-    Engine corrupt(world.engine);
-    corrupt.corrupt_body(600);
-    EXPECT_THAT(world.engine.find_difference(corrupt).value(),
-                testing::HasSubstr("body_id=601: position.x"));
-    int step_count = 0;
-    for (; step_count < 1000 && corrupt.compute_hash() == world.engine.compute_hash();
-         ++step_count) {
-      corrupt.step();
-      world.engine.step();
-    }
-    EXPECT_LT(step_count, is_asleep ? 512 : 1);
-  }
 }
 
 }  // namespace

@@ -51,7 +51,7 @@ TEST(KnownError, FastHeavyBallOpensAHingeOnADampedFloor) {
   expect_known_error(measure_struck_hinge_gap(28.071735291), 0.02);
 }
 
-TEST(KnownError, OncomingWallDeflectsCollidingCratesSideways) {
+TEST(DampedFloor, OncomingWallDoesNotDeflectCollidingCratesSideways) {
   TestWorld world(kTopDown);
   const Shape shape = make_crate(0.135248244, 0.135248244);
   const BodyIndex crate = add_axial_body(world, shape, -0.689664446, 5.516304796);
@@ -63,10 +63,10 @@ TEST(KnownError, OncomingWallDeflectsCollidingCratesSideways) {
     world.engine.step();
     lateral_speed = std::max(lateral_speed, std::abs(world.get_sample(crate).velocity_y));
   }
-  expect_known_error(lateral_speed, 0.15);
+  EXPECT_LT(lateral_speed, 0.15);
 }
 
-TEST(KnownError, PaddleLaunchesAShortInelasticRowTooFast) {
+TEST(DampedFloor, PaddleLaunchesAShortInelasticRowAtItsOwnSpeed) {
   constexpr double kPaddleSpeed = 3.00789441;
   TestWorld world(kTopDown);
   add_axial_body(world, make_crate(0.3, 2), -0.529266808, kPaddleSpeed, BodyType::kKinematic);
@@ -79,7 +79,7 @@ TEST(KnownError, PaddleLaunchesAShortInelasticRowTooFast) {
     world.engine.step();
     speed = std::max(speed, world.get_sample(last_ball).velocity_x);
   }
-  expect_known_error(speed / kPaddleSpeed - 1, 0.02);
+  EXPECT_LT(speed / kPaddleSpeed - 1, 0.02);
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "frozen_test_world.hpp"
 #include "property_sweep.hpp"
 
 namespace tickarena::physics {
@@ -213,7 +214,7 @@ TEST(KnownError, KinematicPaddleEjectsAJammedBody) {
 
 /// Returns a wall of 4 by 12 boxes that ran for `seconds` in version 2, after its upgrade.
 TestWorld make_upgraded_wall(double seconds) {
-  TestWorld world(kSideView, 2);
+  FrozenTestWorld world(kSideView, /*version=*/2);
   world.add_floor();
   for (int row = 0; row < 12; ++row) {
     for (int column = 0; column < 4; ++column) {
@@ -221,9 +222,7 @@ TestWorld make_upgraded_wall(double seconds) {
           {.shape = make_crate(0.25, 0.25), .position = to_fixed(0.5 * column, 0.25 + 0.5 * row)});
     }
   }
-  world.run_for(seconds);
-  world.engine.upgrade_to(3);
-  return world;
+  return world.run_and_upgrade(seconds);
 }
 
 TEST(EnergyProperty, UpgradedWallDoesNotRise) {
@@ -249,19 +248,18 @@ TEST(EnergyProperty, UpgradedWallDoesNotRise) {
 /// 5 s after the upgrade. A negligible force wakes them or, with `load_density`, a new box.
 double measure_upgraded_tower_displacement(int tower_count, int row_count, double size,
                                            std::optional<double> load_density = {}) {
-  TestWorld world(kSideView, 2);
-  world.add_floor();
+  FrozenTestWorld frozen_world(kSideView, /*version=*/2);
+  frozen_world.add_floor();
   std::vector<std::pair<BodyIndex, Sample>> boxes;
   for (int row = 0; row < row_count; ++row) {
     for (int column = 0; column < tower_count; ++column) {
       boxes.emplace_back(
-          world.add_body({.shape = make_crate(size / 2, size / 2),
-                          .position = to_fixed((size + 0.02) * column, size * (row + 0.5))}),
+          frozen_world.add_body({.shape = make_crate(size / 2, size / 2),
+                                 .position = to_fixed((size + 0.02) * column, size * (row + 0.5))}),
           Sample{});
     }
   }
-  world.run_for(20);
-  world.engine.upgrade_to(3);
+  TestWorld world = frozen_world.run_and_upgrade(20);
   for (auto& [index, start] : boxes) {
     start = world.get_sample(index);
     EXPECT_FALSE(start.is_awake);

@@ -119,13 +119,8 @@ TEST(Limits, CoincidentBodiesSeparate) {
   }
 }
 
-class VersionLimits : public testing::TestWithParam<EngineVersion> {};
-
-INSTANTIATE_TEST_SUITE_P(Versions, VersionLimits,
-                         testing::Range(kOldestEngineVersion, kNewestEngineVersion + 1));
-
-TEST_P(VersionLimits, CrowdPulledIntoOneSpotHasBoundedContactsAndStaysEnclosed) {
-  TestWorld world(kEmptySpace, GetParam());
+TEST(Limits, CrowdPulledIntoOneSpotHasBoundedContactsAndStaysEnclosed) {
+  TestWorld world(kEmptySpace);
   add_thin_enclosure(world, 8);
   for (int index = 0; index < 2500; ++index) {
     const int row = index / 50;
@@ -146,10 +141,6 @@ TEST_P(VersionLimits, CrowdPulledIntoOneSpotHasBoundedContactsAndStaysEnclosed) 
     ASSERT_EQ(world.engine.compute_hash(), reloaded.compute_hash()) << "step=" << step;
   }
   EXPECT_EQ(count_escaped_bodies(world, 8), 0);
-  // The result of engine version 1; the pinned command streams do not reach these limits.
-  if (GetParam() == 1) {
-    EXPECT_EQ(world.engine.compute_hash(), 0xff3c6643b64dac2aU);
-  }
 }
 
 TEST(Limits, NothingPassesThroughAThinWallAtTheMaximumSpeed) {

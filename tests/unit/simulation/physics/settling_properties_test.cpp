@@ -214,8 +214,8 @@ TEST(SettlingProperty, StruckRowThatDriftsOnADampedFloorMovesAsOne) {
   });
 }
 
-TEST(KnownError, LongRowWithSubmillimeterGapsReboundsFromAWall) {
-  expect_known_error(measure_row_rebound(0, 28, 0.0003, 8), 0.02);
+TEST(SettlingProperty, RowOf28WithSubmillimeterGapsDoesNotReboundFromAWall) {
+  EXPECT_LT(measure_row_rebound(0, 28, 0.0003, 8), 0.02);
 }
 
 TEST(KnownError, BodyWithoutRestitutionReboundsFromALargePile) {
@@ -307,9 +307,9 @@ TEST(DampedFloor, RowThatIsStruckAgainstAWallGainsNoEnergy) {
   });
 }
 
-TEST(KnownError, StruckBallPassesThroughTheNextInALargeIsland) {
+TEST(DampedFloor, StruckBallDoesNotPassThroughTheNextInALargeIsland) {
   EXPECT_LT(measure_struck_ball_lead(40, 1, 4), 0);
-  expect_known_error(measure_struck_ball_lead(40, 1, 40), 0);
+  EXPECT_LT(measure_struck_ball_lead(40, 1, 40), 0);
 }
 
 TEST(KnownError, FarHeavierBoxSinksIntoAPile) {

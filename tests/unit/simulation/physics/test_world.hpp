@@ -38,17 +38,10 @@ inline Shape make_polygon_crate(double half_width, double half_height) {
                        to_fixed(-half_width, half_height), to_fixed(-half_width, -half_height)}};
 }
 
-/// TICKARENA_TEST_ENGINE_VERSION selects an older version, to see which tests it fails.
-inline EngineVersion get_tested_version() {
-  const char* version = std::getenv("TICKARENA_TEST_ENGINE_VERSION");
-  return version != nullptr ? std::stoul(version) : kNewestEngineVersion;
-}
-
 /// An engine whose operations are expected to succeed.
 class TestWorld {
  public:
-  explicit TestWorld(const Settings& settings, EngineVersion version = get_tested_version())
-      : engine(settings, version) {}
+  explicit TestWorld(const Settings& settings) : engine(settings) {}
 
   BodyIndex add_body(const BodyDefinition& definition, bool is_asleep = false) {
     return engine.find_body(engine.create_body(definition, is_asleep).value()).value();

@@ -16,7 +16,6 @@ using physics::to_fixed;
 using physics::to_force;
 using physics::Trial;
 
-/// A world of physics::get_tested_version().
 class CommandedWorld {
  public:
   static constexpr ParticipantId kTeacherId{100'000};
