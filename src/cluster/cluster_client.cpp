@@ -119,6 +119,13 @@ void ClusterClient::send_node_request(NodeId node_id, pb::NodeAction action,
   send_controller_request(message, std::move(callback));
 }
 
+void ClusterClient::send_key_change(const pb::KeyChange& change, NodeRequestCallback callback) {
+  pb::ControllerMessage message;
+  message.mutable_node_request()->set_request_id(++last_request_id_);
+  *message.mutable_node_request()->mutable_key_change() = change;
+  send_controller_request(message, std::move(callback));
+}
+
 void ClusterClient::confirm_controller(NodeRequestCallback callback) {
   send_confirmation_query(/*collects_reports=*/false, std::move(callback));
 }

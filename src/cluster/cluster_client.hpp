@@ -110,6 +110,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Asks the controller to apply `action`. On success, get_map() shows the effect. `callback` may
   /// run during the call.
   void send_node_request(NodeId node_id, pb::NodeAction action, NodeRequestCallback callback);
+  /// As send_node_request(), for a sequencer.
+  void send_key_change(const pb::KeyChange& change, NodeRequestCallback callback);
   /// Succeeds once a majority has confirmed the controller's leader, whose earlier maps have then
   /// arrived. `callback` may run during the call.
   void confirm_controller(NodeRequestCallback callback);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "cluster/key_inventory.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -45,20 +47,6 @@ const pb::NodeEntry* find_cut_peer(const pb::ClusterMap& map, const pb::NodeEntr
             std::ranges::count(map.controller_node_ids(), other.description().node_id()) > 0);
   });
   return peer == map.nodes().end() ? nullptr : &*peer;
-}
-
-/// Such a key is refused although no running gateway's file shows its deletion.
-bool has_deleted_sign_in_key_on_all_live_gateways(const pb::ClusterMap& map) {
-  const auto is_live_gateway = [](const pb::NodeEntry& node) {
-    return node.is_alive() && node.description().role() == pb::NODE_ROLE_GATEWAY;
-  };
-  return std::ranges::any_of(map.nodes(), is_live_gateway) &&
-         std::ranges::any_of(map.deleted_token_key_fingerprints(), [&](uint64_t key_hash) {
-           return std::ranges::none_of(map.nodes(), [&](const pb::NodeEntry& node) {
-             return is_live_gateway(node) &&
-                    std::ranges::count(node.load().issuer_key_hashes(), key_hash) == 0;
-           });
-         });
 }
 
 }  // namespace
@@ -159,11 +147,7 @@ std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map) {
                                      partition.partition_id(), count));
     }
   }
-  if (has_deleted_sign_in_key_on_all_live_gateways(map)) {
-    problems.emplace_back(
-        "client.token_public_key_file has a key that a stopped gateway deleted; delete the key, "
-        "start that gateway with the key, or remove that gateway and reload the others");
-  }
+  add_key_problems(map, problems);
   return problems;
 }
 

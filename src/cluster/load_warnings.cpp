@@ -1,5 +1,6 @@
 #include "cluster/load_warnings.hpp"
 
+#include "cluster/key_inventory.hpp"
 #include "cluster/lateness.hpp"
 #include "cluster/resource_limits.hpp"
 #include "cluster/sequencer_load.hpp"
@@ -74,6 +75,7 @@ std::vector<std::string> find_load_warnings(const pb::ClusterMap& map) {
     }
   }
   add_clock_warnings(map, warnings);
+  add_key_warnings(map, warnings);
   return warnings;
 }
 

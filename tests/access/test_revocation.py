@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import signal
 import time
 
 import jwt
@@ -12,6 +11,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from fixture import ClusterTest, receive_error, wait_until
 from harness.cluster import CLUSTER_ID
+from key_fixture import KeyClusterTest
 
 
 class RevocationTest(ClusterTest):
@@ -195,20 +195,11 @@ class FailoverTest(ClusterTest):
         await wait_until(has_one_removal)
 
 
-class KeyTest(ClusterTest):
-    async def reload_keys(self, file_name, content, token, expected_error):
-        (self.cluster.directory / file_name).write_bytes(content)
-        self.cluster.signal_nodes(self.cluster.gateways + self.cluster.routers, signal.SIGHUP)
-
-        async def is_reloaded():
-            return await self.get_error(token, "GET", "/v1/arenas") == expected_error
-
-        await wait_until(is_reloaded)
-
+class TokenKeyTest(KeyClusterTest):
     async def test_secret_key_rotates_without_a_restart(self):
         old_key, new_key = self.cluster.token_key, secrets.token_hex(32).encode()
-        token = sign_token(new_key, aud=CLUSTER_ID, role="admin", sub="a")
-        await self.reload_keys("token.key", new_key + b"\r\n" + old_key, token, None)
+        await self.reload_key_file("token.key", new_key, old_key)
+        await self.change_key("enable", new_key)
         account = await self.create_account("ada")
         arena = await self.create_arena(account)
         arena_id = int(arena.split("/")[-1])
@@ -231,8 +222,8 @@ class KeyTest(ClusterTest):
         _, *guest_sockets = await self.connect_student(guest_link)
         _, *student_sockets = await self.connect_student(longer_link)
         await asyncio.sleep(expiry - time.time())
-        await self.reload_keys("token.key", new_key, self.admin, "unauthenticated")
-        for token in guest, guest_link["token"]:
+        await self.change_key("disable", old_key)
+        for token in self.admin, guest, guest_link["token"]:
             self.assertEqual(await self.get_error(token, "POST", "/v1/join"), "unauthenticated")
         await self.join(account_link)
         for socket in (old_view, old_session, *guest_sockets, *student_sockets):
@@ -243,8 +234,12 @@ class KeyTest(ClusterTest):
         await self.join(expired_guest_link)
         self.assertIsNone(await self.submit_command(new_session, 1, payloads.encode_claim_rover()))
         await self.call(account, "GET", "/v1/arenas")
-        await self.reload_keys("token.key", old_key, self.admin, None)
+        await self.change_key("enable", old_key)
+        for link in old_link, guest_link, longer_link, indirect_link:
+            await self.join(link)
 
+
+class SignInKeyTest(KeyClusterTest):
     async def test_sign_in_service_keys_verify_their_own_algorithm_only(self):
         keys = {
             "ES256": ec.generate_private_key(ec.SECP256R1()),
@@ -255,7 +250,7 @@ class KeyTest(ClusterTest):
         claims = {"aud": CLUSTER_ID, "role": "teacher", "sub": "ada", "exp": int(time.time()) + 600}
         for algorithm, key in keys.items():
             token = jwt.encode(claims, key, algorithm)
-            await self.reload_keys("sign_in.pem", b"".join(texts), token, None)
+            await self.install_first_sign_in_keys(token, *texts)
         for token in [
             *(sign_token(text, **claims) for text in texts),
             jwt.encode(claims, None, "none"),

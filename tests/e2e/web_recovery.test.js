@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { createHmac, randomBytes } from "node:crypto";
-import { appendFile, rm, writeFile } from "node:fs/promises";
+import { appendFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { promisify } from "node:util";
 import { Api, parseLink } from "tickarena";
 import {
   clickButton,
@@ -12,7 +14,7 @@ import {
   waitForStatus,
   waitForText,
 } from "./browser.js";
-import { isSequencer, startCluster, waitUntil } from "./cluster.js";
+import { EXECUTABLE, isSequencer, startCluster, waitUntil } from "./cluster.js";
 
 /** Each test damages its cluster, so they share none. */
 async function startClusterAndProfile(t) {
@@ -32,12 +34,13 @@ function signToken(claims, key) {
 test("a tab with a valid link replaces an identity whose key was deleted", async (t) => {
   const { cluster, openPage } = await startClusterAndProfile(t);
   const { id } = await cluster.createArena({ kind: "empty" });
-  const reloadKeys = () =>
-    cluster.signalNodes(({ name }) => /^(gateway|router)/.test(name), "SIGHUP");
   const [keyPath, key] = [join(cluster.directory, "token.key"), randomBytes(32).toString("hex")];
   // As with a sign-in service, this key verifies the link, and another one signs the identity.
   await appendFile(keyPath, `\n${key}\n`);
-  reloadKeys();
+  cluster.signalNodes(({ name }) => /^(gateway|router)/.test(name), "SIGHUP");
+  const { stdout } = await promisify(execFile)(EXECUTABLE, ["key", "fingerprint", keyPath]);
+  const [oldFingerprint, fingerprint] = stdout.split("\n");
+  await waitUntil(() => cluster.runCommand("key", "enable", fingerprint).catch(() => false));
   const { aud, exp } = JSON.parse(
     Buffer.from(cluster.api.endpoint.token.split(".")[1], "base64url"),
   );
@@ -48,8 +51,10 @@ test("a tab with a valid link replaces an identity whose key was deleted", async
   const getIdentity = () => page.evaluate(() => [arena.participantId, arena.identityToken]);
   const [participantId, identityToken] = await getIdentity();
 
-  await writeFile(keyPath, `${key}\n`);
-  await Promise.all([page.waitForEvent("load"), reloadKeys()]);
+  await Promise.all([
+    page.waitForEvent("load"),
+    cluster.runCommand("key", "delete", oldFingerprint, "--yes"),
+  ]);
   await waitForStatus(page, "Live");
   const identity = await getIdentity();
   assert.equal(identity[0], participantId);

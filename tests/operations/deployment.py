@@ -132,6 +132,17 @@ class DeploymentTest(unittest.TestCase):
         """Returns the output, also of a command that fails after printing it."""
         return json.loads(self.run_command(*arguments, "--json").stdout or "{}")
 
+    def run_key_command(self, *arguments: Any) -> subprocess.CompletedProcess:
+        command = [EXECUTABLE, "key", *arguments, "--config", self.config_files[SEQUENCERS[0]]]
+        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+    def change_key(self, action: str, key: str) -> subprocess.CompletedProcess:
+        key_file = self.directory / "single.key"
+        key_file.write_text(key)
+        output = subprocess.check_output([EXECUTABLE, "key", "fingerprint", key_file], text=True)
+        options = ["--yes"] if action == "delete" else []
+        return self.run_key_command(action, output.strip(), *options)
+
     def write_workload(self, duration_s: int, spectator_count: int = 60) -> Path:
         group = {
             "name": "class",

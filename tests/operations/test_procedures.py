@@ -131,15 +131,22 @@ class ProcedureTest(DeploymentTest):
         paths = list(self.output_directory.glob("hosts/*/token.key"))
         old_key, new_key = paths[0].read_text(), secrets.token_hex(32) + "\n"
         command = [EXECUTABLE, "arena", "list", *self.get_client_options()]
-        for text, expected_code in [(old_key + new_key, 0), (new_key + old_key, 0), (new_key, 1)]:
-            for path in paths:
-                path.write_text(text)
-            self.reload_nodes(GATEWAYS + ROUTERS)
-            wait_until(
-                f"exit code {expected_code} with the old key",
-                lambda code=expected_code: subprocess.call(command, stdout=DEVNULL) == code,
-            )
+        for text, action, key, expected_code in [
+            (new_key + old_key, "enable", new_key, 0),
+            (None, "disable", old_key, 1),
+            (None, "enable", old_key, 0),
+            (None, "delete", old_key, 1),
+            (new_key, None, None, 1),
+        ]:
+            if text:
+                for path in paths:
+                    path.write_text(text)
+                self.reload_nodes(GATEWAYS + ROUTERS)
+            if action and key:
+                self.change_key(action, key).check_returncode()
+            self.assertEqual(subprocess.call(command, stdout=DEVNULL), expected_code, action)
             self.check_arena()
+        self.check_command("wait")
 
     def test_replace_a_sequencer_recover_a_lost_majority_and_restore(self) -> None:
         self.check_command("experiment", "save", self.arena_id, "Trial")

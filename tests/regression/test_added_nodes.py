@@ -103,28 +103,12 @@ class AddedNodeTest(DeploymentTest):
         def is_refused():
             result = self.run_command("arena", "list")
             self.assertNotEqual(result.returncode, 0)
-            return "shares no key" in result.stderr
+            return "not enabled" in result.stderr
 
         wait_until("the refusal", is_refused)
         added_config.with_name("token.key").write_text(current_key)
         self.signal_nodes([304], signal.SIGHUP)
         wait_until("the reload", lambda: self.run_command("arena", "list").returncode == 0)
-
-    def test_first_host_that_missed_a_rotation_refuses_the_deleted_token_key(self):
-        self.start_cluster()
-        absent_ids = [ROUTERS[0], GATEWAYS[0]]
-        self.signal_nodes(absent_ids, signal.SIGKILL)
-        current_key = secrets.token_hex(32)
-        for node_id in GATEWAYS[1:]:
-            self.config_files[node_id].with_name("token.key").write_text(current_key)
-        self.signal_nodes(ROUTERS[1:] + GATEWAYS[1:], signal.SIGHUP)
-        for node_id in absent_ids:
-            self.processes[node_id].wait()
-            self.start_node(node_id)
-        self.connection_options = ["--config", self.config_files[GATEWAYS[0]]]
-        wait_until(
-            "the refusal", lambda: "shares no key" in self.run_command("arena", "list").stderr
-        )
 
 
 class RenewedCertificateTest(DeploymentTest):

@@ -57,13 +57,14 @@ class RestoredRevocationTest(BackupClusterTest):
             self.assertRegex(output["error"]["message"], "did not store .* subject=mallory")
             self.assertEqual(await self.list_arena_ids(), [])
 
-    async def test_key_deletion_is_sent_after_its_undo_and_later_deletions(self):
-        expected = [
+    async def test_key_deletion_that_was_undone_is_not_sent(self):
+        records = [
             {"subject": f"token-key-00000000000000ab-{unix_s}{suffix}", "revoked_at": unix_s}
             for unix_s in range(1_700_000_003, 1_700_000_000, -1)
             for suffix in ("-reinstated", "")
-        ]
-        arguments, bodies = ("restore", self.extract_backup(expected), "--token", self.admin), []
+        ][1:]
+        expected = records[:1]
+        arguments, bodies = ("restore", self.extract_backup(records), "--token", self.admin), []
         url = await self.start_proxy(bodies)
         exit_code, output = await self.cluster.run_command(*arguments, "--url", url)
         self.assertEqual((exit_code, bodies), (0, expected), output)

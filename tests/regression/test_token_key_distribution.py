@@ -1,12 +1,12 @@
 """Nodes that are added after a rotation, or that missed one."""
 
+import json
 import secrets
 import shutil
 import signal
 import subprocess
-import unittest
 
-from deployment import EXECUTABLE, GATEWAYS, ROUTERS, DeploymentTest, wait_until
+from deployment import EXECUTABLE, GATEWAYS, ROUTERS, SEQUENCERS, DeploymentTest, wait_until
 
 
 class RotationTest(DeploymentTest):
@@ -52,8 +52,20 @@ class RotationTest(DeploymentTest):
         for _ in range(2):
             wait_until("a commit", lambda: self.run_command("revoke", "eve").returncode == 0)
 
-    def wait_for_refusal(self, gateway_id):
-        wait_until("the refusal", lambda: "shares no key" in self.list_arenas(gateway_id).stderr)
+    def wait_for_refusal(self, gateway_id, cause, *options):
+        def is_refused():
+            result = self.list_arenas(gateway_id, *options)
+            self.assertNotEqual(result.returncode, 0)
+            return cause in result.stderr
+
+        wait_until("the refusal", is_refused)
+
+    def replace_key(self, host_indices):
+        """Follows the procedure for a leaked key on these hosts only."""
+        self.install_keys([GATEWAYS[index] for index in host_indices], self.new_key)
+        self.reload_nodes([ids[index] for ids in (ROUTERS, GATEWAYS) for index in host_indices])
+        self.change_key("delete", self.old_key).check_returncode()
+        self.change_key("enable", self.new_key).check_returncode()
 
 
 class TokenKeyDistributionTest(RotationTest):
@@ -63,7 +75,7 @@ class TokenKeyDistributionTest(RotationTest):
         self.restart_nodes([ROUTERS[2], GATEWAYS[2]])
         wait_until(
             "two unready nodes",
-            lambda: self.run_command("status").stdout.count("shares no key") == 2,
+            lambda: self.run_command("status").stdout.count("lacks the enabled key") == 2,
         )
         for last_ready_id, other_id, unready_id in (ROUTERS, GATEWAYS):
             self.run_command("drain", other_id).check_returncode()
@@ -73,23 +85,21 @@ class TokenKeyDistributionTest(RotationTest):
     def test_added_gateway_accepts_a_key_that_the_output_directory_lacks(self):
         self.start_cluster()
         old_token = self.get_client_options()[-1]
-        self.install_keys(GATEWAYS, self.new_key)
-        self.reload_nodes(ROUTERS + GATEWAYS)
-        self.wait_for_acceptance(GATEWAYS[0])
+        self.replace_key(range(3))
         new_token = self.get_client_options()[-1]
         self.add_nodes("--gateways", self.new_host)
         self.start_node(304)
         self.wait_for_acceptance(304, "--token", new_token)
         self.assertIn("not signed", self.list_arenas(304, "--token", old_token).stderr)
 
-    def test_addition_during_a_rotation_is_refused(self):
+    def test_added_gateway_gets_no_keys_from_a_node_with_a_foreign_file(self):
         self.start_cluster()
-        self.install_keys(GATEWAYS[:1], self.old_key + self.new_key)
-        self.reload_nodes(GATEWAYS[:1])
-        command = [EXECUTABLE, "init", "--add", "--output-directory", self.output_directory]
-        result = subprocess.run([*command, self.new_host], capture_output=True, text=True)
-        self.assertIn("different token keys", result.stderr)
-        self.assertFalse((self.output_directory / "hosts" / self.new_host).exists())
+        token = self.get_client_options()[-1]
+        self.install_keys(GATEWAYS[2:], self.new_key)
+        self.reload_nodes([ROUTERS[2], GATEWAYS[2]])
+        self.add_nodes("--gateways", self.new_host)
+        self.start_node(304)
+        self.wait_for_acceptance(304, "--token", token)
 
     def test_node_from_the_directory_of_a_new_authority_joins(self):
         self.output_directory = self.directory / "new_authority"
@@ -106,176 +116,139 @@ class TokenKeyDistributionTest(RotationTest):
         self.wait_for_acceptance(304, "--token", token)
 
 
-class MissedRotationTest(RotationTest):
-    def check_missed_deletion(self, host_count, later_keys=()):
-        """The first host is down while the others delete the old key, and then all restart."""
-        for node_id in ROUTERS[host_count:] + GATEWAYS[host_count:]:
-            del self.config_files[node_id]
+class KeyCommandTest(RotationTest):
+    def list_keys(self):
+        return json.loads(self.run_key_command("list", "--json").stdout)
+
+    def test_key_is_enabled_only_once_every_running_node_has_it(self):
         self.start_cluster()
-        absent_ids = [ROUTERS[0], GATEWAYS[0]]
-        self.kill_nodes(absent_ids)
-        for key in self.new_key, *later_keys:
-            self.install_keys(GATEWAYS[1:host_count], key)
-            self.reload_nodes(ROUTERS[1:host_count] + GATEWAYS[1:host_count])
-            self.wait_for_acceptance(GATEWAYS[1])
-            self.wait_for_reports()
+        self.assertIn("neither registered nor", self.change_key("enable", self.new_key).stderr)
+        self.install_keys(GATEWAYS, self.old_key + self.new_key)
+        self.reload_nodes(ROUTERS[1:] + GATEWAYS)
+        self.assertIn("nodes [201] lack", self.change_key("enable", self.new_key).stderr)
+        self.assertCountEqual(
+            [(key["state"], key["lacking_node_ids"]) for key in self.list_keys()],
+            [("enabled", []), ("unregistered", [201])],
+        )
+        self.assertIn("unused until `tickarena key enable", self.run_command("status").stdout)
+        self.reload_nodes(ROUTERS[:1])
+        self.change_key("enable", self.new_key).check_returncode()
+
+    def test_last_key_can_be_enabled_again(self):
+        self.start_cluster()
+        self.assertIn("nobody has access", self.change_key("disable", self.old_key).stdout)
+        self.assertIn("was disabled", self.list_arenas(GATEWAYS[0]).stderr)
         self.restart_nodes(list(self.processes))
-        for node_id in absent_ids:
-            self.start_node(node_id)
-        self.wait_for_refusal(GATEWAYS[0])
-        self.wait_for_acceptance(GATEWAYS[1])
+        self.wait_for_refusal(GATEWAYS[0], "was disabled")
+        self.change_key("enable", self.old_key).check_returncode()
+        self.wait_for_acceptance(GATEWAYS[0])
 
-    def test_first_gateway_refuses_the_deleted_key(self):
-        self.check_missed_deletion(host_count=3)
-
-    def test_first_of_two_hosts_refuses_the_deleted_key(self):
-        self.check_missed_deletion(host_count=2)
-
-    def test_corrected_reload_leaves_the_current_key_valid(self):
-        self.check_missed_deletion(host_count=2, later_keys=(self.old_key, self.new_key))
-
-    def test_host_that_missed_only_the_last_step_refuses_the_deleted_key(self):
-        self.install_keys(GATEWAYS, self.new_key + self.old_key)
-        self.check_missed_deletion(host_count=3)
-
-    def test_running_host_that_missed_the_last_step_refuses_the_key_after_a_restart(self):
-        self.install_keys(GATEWAYS, self.new_key + self.old_key)
+    def test_refused_commands_change_nothing(self):
         self.start_cluster()
-        self.install_keys(GATEWAYS[1:], self.new_key)
-        self.reload_nodes(ROUTERS[1:] + GATEWAYS[1:])
+        (key,) = self.list_keys()
+        self.assertIn("--yes", self.run_key_command("delete", key["fingerprint"]).stderr)
+        message = self.run_key_command("disable", self.old_key.strip()).stderr
+        self.assertIn("16 hexadecimal digits", message)
+        self.assertNotIn(self.old_key.strip(), message)
+        arguments = "key", "disable", key["fingerprint"]
+        self.assertIn("needs a sequencer's", self.run_command(*arguments).stderr)
+        path = self.config_files[SEQUENCERS[0]]
+        text = path.read_text()
+        for suffix in "crt", "key":
+            text = text.replace(f"sequencer.{suffix}", f"gateway.{suffix}")
+        path.with_name("other_certificate.toml").write_text(text)
+        self.connection_options = ["--config", path.with_name("other_certificate.toml")]
+        self.assertEqual(self.run_command(*arguments).returncode, 1)
+        self.assertEqual(self.list_keys(), [key])
+
+
+class MissedRotationTest(RotationTest):
+    def test_hosts_whose_files_keep_the_deleted_key_refuse_it(self):
+        self.start_cluster()
+        options = "--token", self.get_client_options()[-1]
+        self.install_keys(GATEWAYS[:1], self.new_key)
+        self.reload_nodes([ROUTERS[0], GATEWAYS[0]])
+        self.change_key("delete", self.old_key).check_returncode()
+        for gateway_id in GATEWAYS[1:]:
+            self.assertIn("was deleted", self.list_arenas(gateway_id, *options).stderr)
+
+    def check_missed_deletion(self, resume_nodes):
+        """Two of three hosts are absent while the third replaces the key."""
+        absent_ids = ROUTERS[:2] + GATEWAYS[:2]
+        self.start_cluster()
+        self.signal_nodes(absent_ids, signal.SIGSTOP)
+        self.replace_key([2])
+        resume_nodes(absent_ids)
+        self.wait_for_acceptance(GATEWAYS[2])
+        wait_until(
+            "four unready nodes",
+            lambda: self.run_command("status").stdout.count("lacks the enabled key") == 4,
+        )
+        self.reload_nodes(absent_ids)
         self.wait_for_reports()
-        self.restart_nodes(ROUTERS[1:] + GATEWAYS[1:])
-        self.wait_for_acceptance(GATEWAYS[1])
-        self.restart_nodes(GATEWAYS[:1])
-        self.wait_for_refusal(GATEWAYS[0])
+        self.assertIn("was deleted", self.list_arenas(GATEWAYS[0]).stderr)
+        self.install_keys(GATEWAYS, self.new_key)
+        self.reload_nodes(absent_ids)
+        self.run_command("wait").check_returncode()
 
-    def test_first_gateway_refuses_a_key_that_its_peers_never_held(self):
-        self.install_keys(GATEWAYS[1:], self.new_key)
-        del self.config_files[ROUTERS[0]]
-        outdated_config = self.config_files.pop(GATEWAYS[0])
-        self.connection_options = ["--config", self.config_files[GATEWAYS[1]]]
+    def test_resumed_majority_refuses_the_deleted_key(self):
+        self.check_missed_deletion(lambda node_ids: self.signal_nodes(node_ids, signal.SIGCONT))
+
+    def test_outdated_majority_refuses_the_deleted_key_after_a_restart_of_all_nodes(self):
+        self.check_missed_deletion(lambda _: self.restart_nodes(list(self.processes)))
+
+    def test_host_with_both_keys_stays_ready_and_signs_with_the_enabled_one(self):
+        self.install_keys(GATEWAYS, self.old_key + self.new_key)
         self.start_cluster()
-        self.config_files[GATEWAYS[0]] = outdated_config
-        self.start_node(GATEWAYS[0])
+        self.change_key("delete", self.old_key).check_returncode()
+        self.install_keys(GATEWAYS[1:], self.new_key)
+        self.restart_nodes(ROUTERS + GATEWAYS)
+        self.wait_for_refusal(GATEWAYS[0], "was deleted")
+        self.wait_for_acceptance(GATEWAYS[1])
+        self.run_command("wait").check_returncode()
+        self.connection_options = self.get_client_options()
+        self.wait_for_acceptance(GATEWAYS[1], "--token", self.get_client_options()[-1])
 
-        def is_refused():
-            result = self.list_arenas(GATEWAYS[0])
-            self.assertNotEqual(result.returncode, 0)
-            return "shares no key" in result.stderr
-
-        wait_until("the refusal", is_refused)
-
-    def test_first_gateway_refuses_a_key_that_was_deleted_without_a_reload(self):
+    def test_foreign_file_on_most_hosts_neither_enables_nor_deletes_a_key(self):
         self.start_cluster()
         self.install_keys(GATEWAYS[1:], self.new_key)
         self.restart_nodes(ROUTERS + GATEWAYS)
-        self.wait_for_refusal(GATEWAYS[0])
-        self.wait_for_acceptance(GATEWAYS[1])
-
-
-class OutdatedMajorityTest(RotationTest):
-    """Two of three hosts are absent while the third deletes the old key."""
-
-    ABSENT_IDS = ROUTERS[1:] + GATEWAYS[1:]
-
-    def has_liveness(self, is_alive):
-        nodes = self.run_json_command("status").get("nodes", [])
-        return set(self.ABSENT_IDS) <= {
-            node["id"] for node in nodes if node["is_alive"] == is_alive
-        }
-
-    def check_missed_deletion(self, resume_nodes):
-        self.start_cluster()
-        old_token = self.get_client_options()[-1]
-        self.reload_nodes(self.ABSENT_IDS)
-        self.signal_nodes(self.ABSENT_IDS, signal.SIGSTOP)
-        wait_until("the outage", lambda: self.has_liveness(is_alive=False))
-        self.install_keys(GATEWAYS[:1], self.new_key)
-        self.reload_nodes([ROUTERS[0], GATEWAYS[0]])
-        self.wait_for_acceptance(GATEWAYS[0])
         self.wait_for_reports()
-        resume_nodes(self.ABSENT_IDS)
-        wait_until("the return", lambda: self.has_liveness(is_alive=True))
-        self.wait_for_reports()
-        self.assertIn("not signed", self.list_arenas(GATEWAYS[0], "--token", old_token).stderr)
-        self.assertIn("shares no key", self.list_arenas(GATEWAYS[1], "--token", old_token).stderr)
-        self.reload_nodes(GATEWAYS[1:2])
-        self.wait_for_acceptance(GATEWAYS[1], "--token", old_token)
-
-    def test_restarted_gateway_refuses_the_deleted_key_until_a_reload(self):
-        self.check_missed_deletion(self.restart_nodes)
-
-    def test_resumed_gateway_refuses_the_deleted_key_until_a_reload(self):
-        self.check_missed_deletion(lambda node_ids: self.signal_nodes(node_ids, signal.SIGCONT))
-
-
-class DeletionByRestartTest(RotationTest):
-    def test_host_with_both_keys_refuses_the_key_that_the_others_deleted(self):
-        self.install_keys(GATEWAYS, self.old_key + self.new_key)
-        self.start_cluster()
-        old_token = self.get_client_options()[-1]
-        self.install_keys(GATEWAYS[1:], self.new_key)
-        self.restart_nodes(ROUTERS[1:] + GATEWAYS[1:])
-        wait_until(
-            "the refusal",
-            lambda: "was removed" in self.list_arenas(GATEWAYS[0], "--token", old_token).stderr,
-        )
-        self.wait_for_acceptance(GATEWAYS[1])
-        # A rolling restart must be able to continue with the remaining host.
-        self.assertEqual(self.run_command("wait").returncode, 0)
-        self.restart_nodes(GATEWAYS[:1])
-        self.wait_for_refusal(GATEWAYS[0])
-
-
-class RestoredDeletionTest(RotationTest):
-    def test_host_that_missed_a_deletion_refuses_the_key_after_a_restore(self):
-        self.install_keys(GATEWAYS, self.old_key + self.new_key)
-        self.start_cluster()
-        self.wait_for_reports()
-        self.install_keys(GATEWAYS[:2], self.new_key)
-        self.reload_nodes(ROUTERS[:2] + GATEWAYS[:2])
-        self.wait_for_reports()
-        self.run_command("backup", self.directory / "backup").check_returncode()
-        self.kill_nodes(list(self.processes))
-        shutil.rmtree(self.directory / "state")
-        self.start_cluster()
-        self.run_command("restore", self.directory / "backup").check_returncode()
-        wait_until("the refusal", lambda: "was removed" in self.list_arenas(GATEWAYS[2]).stderr)
+        self.wait_for_refusal(GATEWAYS[1], "not enabled")
         self.wait_for_acceptance(GATEWAYS[0])
 
 
-class DeletionByMinorityTest(RotationTest):
-    """One of three running hosts deletes the old key."""
+class LocalClusterTest(DeploymentTest):
+    """`up` owns its directory, so it registers the keys of its file."""
 
-    def setUp(self):
-        super().setUp()
-        self.start_cluster()
-        old_token = self.get_client_options()[-1]
-        self.install_keys(GATEWAYS[:1], self.new_key)
-        self.reload_nodes([ROUTERS[0], GATEWAYS[0]])
-        self.wait_for_reports()
-        self.listing = self.list_arenas(GATEWAYS[1], "--token", old_token)
+    def start_up(self, expected_line="tickarena is up"):
+        name = f"up-{secrets.token_hex(4)}"
+        self.up = self.start_process(name, [EXECUTABLE, "up", "--port=0", *self.connection_options])
+        wait_until(expected_line, lambda: expected_line in self.read_log(name))
+        return name
 
-    @unittest.expectedFailure
-    def test_other_hosts_refuse_the_deleted_key(self):
-        self.assertNotEqual(self.listing.returncode, 0)
+    def stop_up(self):
+        self.up.send_signal(signal.SIGINT)
+        self.up.wait()
 
+    def list_states(self):
+        return {key["fingerprint"]: key["state"] for key in self.run_json_command("key", "list")}
 
-class DeletionByHalfTest(RotationTest):
-    """One of two running hosts replaces the old key, without the steps of a rotation."""
+    def test_regenerated_key_works_and_the_replaced_one_returns_only_by_a_command(self):
+        key_file = self.directory / "local/token.key"
+        self.connection_options = ["--data-directory", key_file.parent]
+        self.start_up()
+        old_key, (old_fingerprint,) = key_file.read_text(), self.list_states()
+        self.stop_up()
+        key_file.unlink()
+        self.start_up()
+        states = self.list_states()
+        self.assertEqual((states.pop(old_fingerprint), *states.values()), ("disabled", "enabled"))
+        self.stop_up()
 
-    def setUp(self):
-        super().setUp()
-        del self.config_files[ROUTERS[2]], self.config_files[GATEWAYS[2]]
-        self.start_cluster()
-        self.wait_for_reports()
-        old_token = self.get_client_options()[-1]
-        self.install_keys(GATEWAYS[1:2], self.new_key)
-        self.reload_nodes([ROUTERS[1], GATEWAYS[1]])
-        self.wait_for_reports()
-        self.assertIn("not signed", self.list_arenas(GATEWAYS[1], "--token", old_token).stderr)
-        self.listing = self.list_arenas(GATEWAYS[0], "--token", old_token)
-
-    @unittest.expectedFailure
-    def test_other_host_refuses_the_deleted_key(self):
-        self.assertNotEqual(self.listing.returncode, 0)
+        key_file.write_text(old_key)
+        name = self.start_up(f"tickarena key enable {old_fingerprint}")
+        self.assertEqual(self.list_states()[old_fingerprint], "disabled")
+        self.run_command("key", "enable", old_fingerprint).check_returncode()
+        wait_until("the start", lambda: "tickarena is up" in self.read_log(name))
+        self.stop_up()

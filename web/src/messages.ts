@@ -2,9 +2,9 @@ import { type CommandOutcome, type ErrorCode, type FailureCode, TickarenaError }
 import { showToast } from "./dom";
 
 const ERROR_TEXTS: Partial<Record<ErrorCode, string>> = {
-  unauthenticated: "This link is not valid. Check that you copied all of it.",
+  unauthenticated: "This link is not valid. Check that you copied all of it, or ask for a new one.",
   token_expired: "This link has expired. Ask your teacher for a new one.",
-  token_revoked: "The teacher has removed you or revoked this link.",
+  token_revoked: "The teacher has removed you or revoked this link. Ask for a new link.",
   outcome_unknown: "You were away for too long. Reload the page to continue.",
   permission_denied: "Your link does not allow that.",
   not_found: "This arena or experiment no longer exists.",

@@ -13,6 +13,7 @@
 #include "app/cli/experiment_commands.hpp"
 #include "app/cli/init_command.hpp"
 #include "app/cli/json_api.hpp"
+#include "app/cli/key_commands.hpp"
 #include "app/cli/log_commands.hpp"
 #include "app/cli/node_command.hpp"
 #include "app/cli/replay_command.hpp"
@@ -66,6 +67,7 @@ class CommandLine {
     add_arena_commands();
     add_experiment_commands();
     add_token_command();
+    add_key_commands();
     add_replay_command();
     add_log_commands();
     add_backup_commands();
@@ -443,6 +445,44 @@ class CommandLine {
                      "Without this flag, only report what may be lost");
   }
 
+  void add_key_commands() {
+    CLI::App& key = *app_.add_subcommand("key", "Manage token keys and sign-in keys");
+    key.require_subcommand(1);
+    const auto add_key_command = [&](const char* name, const char* summary,
+                                     Action action) -> CLI::App& {
+      CLI::App& command = add_command(key, name, summary, std::move(action));
+      CLI::Option* directory = command
+                                   .add_option("--data-directory", key_.data_directory,
+                                               "The directory of `tickarena up`")
+                                   ->capture_default_str();
+      command.add_option("--config", key_.config_file, "A running sequencer's configuration")
+          ->check(CLI::ExistingFile)
+          ->excludes(directory);
+      add_json_flag(command);
+      return command;
+    };
+    const auto add_change_command = [&](const char* name, const char* summary,
+                                        pb::KeyAction action) -> CLI::App& {
+      CLI::App& command = add_key_command(
+          name, summary, [this, action] { return change_key(key_, action, prints_json_); });
+      command.add_option("fingerprint", key_.fingerprint, "As in `tickarena key list`")->required();
+      return command;
+    };
+    add_key_command("list", "Show each key's state, and the nodes that have or lack it",
+                    [this] { return list_keys(key_, prints_json_); });
+    add_change_command("enable", "Accept a new or disabled key, once every running node has it",
+                       pb::KEY_ACTION_ENABLE);
+    add_change_command("disable", "Refuse a key's tokens until it is enabled again",
+                       pb::KEY_ACTION_DISABLE);
+    add_change_command("delete", "Refuse a key's tokens for good", pb::KEY_ACTION_DELETE)
+        .add_flag("--yes", key_.is_confirmed, "Confirm that the deletion cannot be undone");
+    CLI::App& fingerprint =
+        add_command(key, "fingerprint", "Print the fingerprint of each key in a file",
+                    [this] { return print_fingerprints(path_, prints_json_); });
+    fingerprint.add_option("file", path_, "Token keys, or PEM sign-in keys")->required();
+    add_json_flag(fingerprint);
+  }
+
   void add_drain_commands() {
     CLI::App& drain = add_api_command(
         app_, "drain", "Move all work off a node, and wait until it is empty",
@@ -567,8 +607,9 @@ class CommandLine {
     CLI::App& command = add_api_command(
         app_, "status", "Show the nodes, partitions and redundancy, or one arena",
         [this](ApiClient& client) {
-          return status_arena_id_ ? show_arena_status(client, *status_arena_id_, prints_json_)
-                                  : show_cluster_status(client, prints_json_);
+          return status_arena_id_
+                     ? show_arena_status(client, connection_, *status_arena_id_, prints_json_)
+                     : show_cluster_status(client, connection_, prints_json_);
         });
     command.add_option("arena", status_arena_id_, "Show where this arena runs, and its problems");
   }
@@ -597,6 +638,7 @@ class CommandLine {
   bool is_check_only_ = false;
   CreateArenaOptions create_;
   TokenOptions token_;
+  KeyOptions key_;
   DrainOptions drain_;
   RecoveryOptions recovery_;
   InitOptions init_;

@@ -127,7 +127,12 @@ void reload_token_keys(const NodeConfig& config, TokenAuthority& authority) {
   if (const Result<void> result = load_token_keys(config, resources).and_then([&] {
         return authority.set_keys(resources.token_key, resources.token_public_keys);
       })) {
-    spdlog::info("reloaded the token keys");
+    if (const Result<void> complete =
+            authority.get_revocations()->get_keys().check_completeness()) {
+      spdlog::info("reloaded the token keys");
+    } else {
+      spdlog::error("reloaded the token keys, but {}", complete.error().message);
+    }
   } else {
     spdlog::error("keeping the previous token keys: {}", result.error().message);
   }

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <thread>
 
+#include "app/cli/operator_link.hpp"
 #include "app/cli/table.hpp"
 #include "base/ids.hpp"
 
@@ -46,8 +47,28 @@ void add_redundancy(Json& partition, const Json& nodes) {
   partition["healthy_node_ids"] = std::move(healthy_ids);
 }
 
-Result<Json> fetch_cluster(ApiClient& client) {
+/// Returns the response of GET /v1/cluster with the cluster's `problems`.
+Result<Json> fetch_over_operator_link(const ConnectionOptions& connection) {
+  const auto link = load_selected_config(connection).and_then(OperatorLink::open);
+  TICKARENA_RETURN_IF_ERROR(link);
+  pb::OperatorRequest request;
+  request.set_requests_status(true);
+  return (*link)->send_request<pb::GatewayStatus>(request).map([](const pb::GatewayStatus& status) {
+    Json cluster = Json::parse(status.cluster_json());
+    cluster["problems"] = status.problems();
+    return cluster;
+  });
+}
+
+Result<Json> fetch_cluster(ApiClient& client, const ConnectionOptions& connection) {
   auto cluster = request_json(client, "GET", "/v1/cluster");
+  if (!cluster && cluster.error().code == ErrorCode::kUnavailable && connection.url.empty()) {
+    // A gateway that reaches no sequencer accepts no token, but its private key needs none.
+    if (auto last_map = fetch_over_operator_link(connection);
+        last_map && !last_map->at("nodes").empty()) {
+      cluster = std::move(last_map);
+    }
+  }
   TICKARENA_RETURN_IF_ERROR(cluster);
   for (Json& partition : cluster->at("partitions")) {
     add_redundancy(partition, cluster->at("nodes"));
@@ -188,12 +209,14 @@ void add_router_view(const Json& nodes, uint64_t arena_id, Json& status, Problem
 
 }  // namespace
 
-Result<void> show_cluster_status(ApiClient& client, bool prints_json) {
-  auto cluster = fetch_cluster(client);
+Result<void> show_cluster_status(ApiClient& client, const ConnectionOptions& connection,
+                                 bool prints_json) {
+  auto cluster = fetch_cluster(client, connection);
   auto readiness = client.send_request("GET", "/readyz");
-  if (!cluster && cluster.error().code == ErrorCode::kUnavailable) {
-    // A gateway without a cluster map accepts no token, but /readyz needs none and names the cause.
-    TICKARENA_RETURN_IF_ERROR(readiness);
+  if (!cluster && cluster.error().code == ErrorCode::kUnavailable && !readiness) {
+    // A gateway without a current map accepts no token, but /readyz needs none and names the cause.
+    return make_error(readiness.error().code, "{}; {}", cluster.error().message,
+                      readiness.error().message);
   }
   TICKARENA_RETURN_IF_ERROR(cluster);
   // A drain makes only the answering gateway unready.
@@ -201,7 +224,9 @@ Result<void> show_cluster_status(ApiClient& client, bool prints_json) {
       can_serve_arenas(*cluster)) {
     readiness = Bytes();
   }
-  const auto redundancy = request_json(client, "GET", "/v1/cluster/redundancy");
+  const Result<Json> redundancy = cluster->contains("problems")
+                                      ? cluster
+                                      : request_json(client, "GET", "/v1/cluster/redundancy");
   TICKARENA_RETURN_IF_ERROR(redundancy);
   Problems problems = redundancy->at("problems");
   // Lost data is no reason for `tickarena wait` to fail, so it is not in that list.
@@ -232,8 +257,9 @@ Result<void> show_cluster_status(ApiClient& client, bool prints_json) {
   return {};
 }
 
-Result<void> show_arena_status(ApiClient& client, uint64_t arena_id, bool prints_json) {
-  const auto cluster = fetch_cluster(client);
+Result<void> show_arena_status(ApiClient& client, const ConnectionOptions& connection,
+                               uint64_t arena_id, bool prints_json) {
+  const auto cluster = fetch_cluster(client, connection);
   TICKARENA_RETURN_IF_ERROR(cluster);
   const PartitionId partition_id = get_partition_id(ArenaId{arena_id});
   const Json partition = find_row(cluster->at("partitions"), "id", partition_id.value);

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "app/cli/json_api.hpp"
+#include "app/cli/key_commands.hpp"
 #include "app/local_cluster/cluster_directory.hpp"
 #include "base/text_file.hpp"
 
@@ -109,6 +110,20 @@ Result<std::string> issue_link_token(ApiClient& client, const NodeConfig& gatewa
   return issue_token(gateway, claims, kLinkLifetime);
 }
 
+/// Fails while the cluster is starting.
+Result<void> register_keys(LocalCluster& cluster) {
+  // Gateways with a new key become ready only after this step.
+  if (Result<void> readiness = cluster.wait_until_ready(kPollInterval);
+      !readiness && readiness.error().message.find("client.token_key_file") == std::string::npos) {
+    return readiness;
+  }
+  const auto get_first_config = [&](NodeRole role) -> const NodeConfig& {
+    return cluster.get_node(cluster.get_node_ids(role).front()).config;
+  };
+  return register_local_keys(get_first_config(NodeRole::kSequencer),
+                             get_first_config(NodeRole::kGateway));
+}
+
 Result<Json> describe_cluster(LocalCluster& cluster) {
   TICKARENA_RETURN_IF_ERROR(cluster.wait_until_ready(kPollInterval));
   const NodeConfig& gateway =
@@ -178,8 +193,15 @@ Result<Json> wait_for_start(LocalCluster& cluster, const StopSignals& signals) {
   const auto is_running = [&](const LocalNode& node) {
     return cluster.get_process_id(node.config.node_id).has_value();
   };
+  bool has_printed_key_error = false;
   while (!signals.wait_for_signal()) {
-    auto description = describe_cluster(cluster);
+    const Result<void> keys = register_keys(cluster);
+    // The nodes keep running, because `tickarena key enable` needs them.
+    if (!keys && keys.error().code == ErrorCode::kUnauthenticated &&
+        !std::exchange(has_printed_key_error, true)) {
+      fmt::print(stderr, "tickarena: {}\n", keys.error().message);
+    }
+    auto description = keys.and_then([&] { return describe_cluster(cluster); });
     if (description || Clock::now() >= deadline ||
         !std::ranges::all_of(cluster.get_nodes(), is_running)) {
       return description;

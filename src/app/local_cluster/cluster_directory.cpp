@@ -262,8 +262,12 @@ Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& op
   return DirectoryBuilder(options, root).build();
 }
 
+Result<NodeConfig> load_local_config(const fs::path& data_directory, NodeRole role) {
+  return load_node_config(data_directory / get_node_name(role, 1) / "node.toml");
+}
+
 Result<NodeConfig> load_gateway_config(const fs::path& data_directory) {
-  return load_node_config(data_directory / get_node_name(NodeRole::kGateway, 1) / "node.toml");
+  return load_local_config(data_directory, NodeRole::kGateway);
 }
 
 fs::path get_marker_file(const NodeConfig& config) {

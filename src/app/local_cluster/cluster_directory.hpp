@@ -28,7 +28,8 @@ struct ClusterDirectory {
 /// so are ports that are still free.
 Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& options);
 
-/// Loads the configuration of the first gateway of the local cluster in `data_directory`.
+/// Loads the configuration of the first node of `role` of the local cluster in `data_directory`.
+Result<NodeConfig> load_local_config(const std::filesystem::path& data_directory, NodeRole role);
 Result<NodeConfig> load_gateway_config(const std::filesystem::path& data_directory);
 
 /// Returns the certificates with which the node `config`, or its operator, opens peer links.

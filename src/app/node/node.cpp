@@ -69,10 +69,9 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
   auto authority =
       TokenAuthority::create(resources.token_key, config.cluster.id, resources.token_public_keys);
   TICKARENA_RETURN_IF_ERROR(authority);
-  // First, since the RevocationObserver lets tokens pass with the first map.
-  token_key_observer_ = std::make_unique<TokenKeyObserver>(cluster_, *authority);
-  revocation_observer_ = std::make_unique<RevocationObserver>(cluster_, *authority);
-  secret_service_ = std::make_unique<SecretService>(network_, cluster_, config, *authority);
+  revocation_observer_ =
+      std::make_unique<RevocationObserver>(environment_, network_, cluster_, *authority);
+  inspection_service_ = std::make_unique<InspectionService>(network_, cluster_, config, *authority);
   const bool uses_tls = !config.client.tls_certificate_file.empty();
   if (config.role == NodeRole::kRouter) {
     resources.router_options.listen_address = config.client.listen_address;

@@ -4,12 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "app/node/inspection_service.hpp"
 #include "app/node/node_lifecycle.hpp"
 #include "app/node/node_monitor.hpp"
 #include "app/node/operator_service.hpp"
 #include "app/node/revocation_observer.hpp"
-#include "app/node/secret_service.hpp"
-#include "app/node/token_key_observer.hpp"
 #include "base/node_config.hpp"
 #include "roles/controller/controller.hpp"
 #include "roles/gateway/gateway.hpp"
@@ -75,9 +74,8 @@ class Node {
   std::unique_ptr<Controller> controller_;
   std::unique_ptr<Sequencer> sequencer_;
   std::unique_ptr<Simulator> simulator_;
-  std::unique_ptr<TokenKeyObserver> token_key_observer_;
   std::unique_ptr<RevocationObserver> revocation_observer_;
-  std::unique_ptr<SecretService> secret_service_;
+  std::unique_ptr<InspectionService> inspection_service_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<Gateway> gateway_;
   std::unique_ptr<NodeLifecycle> lifecycle_;

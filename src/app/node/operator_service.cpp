@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "app/node/key_service.hpp"
 #include "base/node_identity.hpp"
 
 namespace tickarena {
@@ -33,7 +34,7 @@ void write_member(const PartitionStatus& status, pb::LogMemberStatus& member) {
 }  // namespace
 
 OperatorService::OperatorService(Environment& environment, PeerNetwork& network,
-                                 const ClusterClient& cluster, LogHost& log_host)
+                                 ClusterClient& cluster, LogHost& log_host)
     : environment_(environment), network_(network), cluster_(cluster), log_host_(log_host) {
   network_.add_handler(Channel::kOperator, *this);
   environment_.add_poller(*this);
@@ -120,6 +121,10 @@ void OperatorService::on_peer_message(NodeId node_id, Channel /*channel*/, ByteV
     } else if (cluster_.get_sequencer_ids().contains(node_id)) {
       log_host_.declare_lost(decode_node_ids(request.declare_lost()), /*is_dry_run=*/false);
     }
+    return;
+  }
+  if (request.has_key_change()) {
+    forward_key_change(network_, cluster_, node_id, request.key_change());
     return;
   }
   const Result<std::string> report = execute_request(request);

@@ -16,7 +16,7 @@ class OperatorService final : private PeerHandler, private Poller {
   /// linked to each other only after the controller has resumed.
   static constexpr Duration kDeclarationDuration = 20s;
 
-  OperatorService(Environment& environment, PeerNetwork& network, const ClusterClient& cluster,
+  OperatorService(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
                   LogHost& log_host);
 
  private:
@@ -29,7 +29,7 @@ class OperatorService final : private PeerHandler, private Poller {
 
   Environment& environment_;
   PeerNetwork& network_;
-  const ClusterClient& cluster_;
+  ClusterClient& cluster_;
   LogHost& log_host_;
   std::vector<NodeId> lost_ids_;
   Instant declaration_end_{};

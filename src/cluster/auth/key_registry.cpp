@@ -52,13 +52,20 @@ std::optional<std::chrono::sys_seconds> get_refusal_time(const pb::KeyEntry& ent
   if (!entry.has_deleted_at_unix_s() && entry.disabled_at_unix_s().empty()) {
     return std::nullopt;
   }
-  return std::chrono::sys_seconds(std::chrono::seconds(
-      entry.has_deleted_at_unix_s() ? entry.deleted_at_unix_s() : entry.disabled_at_unix_s(0)));
+  const int64_t unix_s =
+      std::min(entry.has_deleted_at_unix_s() ? entry.deleted_at_unix_s() : INT64_MAX,
+               entry.disabled_at_unix_s().empty() ? INT64_MAX : entry.disabled_at_unix_s(0));
+  return std::chrono::sys_seconds(std::chrono::seconds(unix_s));
 }
 
 int64_t get_last_change_unix_s(const pb::KeyEntry& entry) {
   return entry.disabled_at_unix_s().empty() ? entry.enabled_at_unix_s()
                                             : *entry.disabled_at_unix_s().rbegin();
+}
+
+void add_disabling(std::chrono::sys_seconds wall_time, pb::KeyEntry& entry) {
+  entry.add_disabled_at_unix_s(
+      std::max<int64_t>(wall_time.time_since_epoch().count(), get_last_change_unix_s(entry) + 1));
 }
 
 std::string format_fingerprint(uint64_t fingerprint) {

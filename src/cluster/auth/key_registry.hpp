@@ -11,6 +11,7 @@
 
 namespace tickarena {
 
+/// Merging a disabling or deletion yields the greater of the two states.
 enum class KeyState : uint8_t { kUnregistered, kEnabled, kDisabled, kDeleted };
 
 [[nodiscard]] KeyState get_key_state(const pb::KeyEntry& entry);
@@ -19,6 +20,8 @@ enum class KeyState : uint8_t { kUnregistered, kEnabled, kDisabled, kDeleted };
 [[nodiscard]] std::optional<std::chrono::sys_seconds> get_refusal_time(const pb::KeyEntry& entry);
 /// Returns the Unix time of the last enabling or disabling by an operator, or 0.
 [[nodiscard]] int64_t get_last_change_unix_s(const pb::KeyEntry& entry);
+/// Disables the key at `wall_time`, or just after its last change if that is not earlier.
+void add_disabling(std::chrono::sys_seconds wall_time, pb::KeyEntry& entry);
 
 /// Returns 16 hexadecimal digits.
 [[nodiscard]] std::string format_fingerprint(uint64_t fingerprint);

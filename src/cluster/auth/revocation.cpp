@@ -17,43 +17,18 @@ Credential make_credential(const TokenClaims& claims) {
           claims.delegator_hashes,
           claims.issuer_key_hash,
           claims.origin_key_hash,
-          claims.creator_token};
-}
-
-bool RevocationSet::has_ended_early(const Credential& credential) const {
-  const CreatorToken& creator = credential.creator_token;
-  const KeyDeletionTimes::Times& times = key_deletion_times_.get_times(creator.key_hash);
-  // A restored cluster may have used the key after a deletion in its backup. The latest deletion
-  // counts regardless of created_at, which comes from another clock.
-  const std::chrono::sys_seconds created_at = std::max(credential.issued_at, creator.used_at);
-  const auto first_time = times.lower_bound(created_at - kClockSkewMax);
-  return !times.empty() &&
-         (first_time == times.end() ? *times.rbegin() : *first_time) < creator.expires_at;
+          claims.creator_token,
+          claims.unknown_origin};
 }
 
 void RevocationSet::revoke_subject(std::string_view subject, std::chrono::sys_seconds revoked_at) {
   revocation_times_[hash_bytes(subject)] = revoked_at;
-  key_deletion_times_.add_revocation(subject, revoked_at);
-}
-
-void RevocationSet::restrict_keys(std::set<uint64_t> valid_key_hashes) {
-  valid_key_hashes_ = std::move(valid_key_hashes);
+  last_revocation_time_ = std::max(last_revocation_time_, std::optional(revoked_at));
 }
 
 Result<void> RevocationSet::check_credential(const Credential& credential) const {
-  const auto is_unknown_key = [&](uint64_t key_hash) {
-    return valid_key_hashes_ && !valid_key_hashes_->contains(key_hash);
-  };
-  const uint64_t issuer_hash = credential.issuer_key_hash;
-  const CreatorToken& creator = credential.creator_token;
-  if (is_unknown_key(credential.key_hash) ||
-      (creator.key_hash != 0 && is_unknown_key(creator.key_hash) && has_ended_early(credential)) ||
-      is_key_deleted(issuer_hash) ||
-      (credential.origin_key_hash != 0 && is_unknown_key(credential.origin_key_hash)) ||
-      removed_issuer_key_hashes_.contains(issuer_hash) ||
-      (requires_issuer_keys_ && issuer_hash != 0 && is_unknown_key(issuer_hash))) {
-    return make_error(ErrorCode::kUnauthenticated, "the key that signed the token was removed");
-  }
+  TICKARENA_RETURN_IF_ERROR(check_freshness());
+  TICKARENA_RETURN_IF_ERROR(check_keys(credential));
   const auto is_revoked = [&](uint64_t subject_hash) {
     const auto entry = revocation_times_.find(subject_hash);
     return entry != revocation_times_.end() && credential.issued_at <= entry->second;
@@ -62,10 +37,34 @@ Result<void> RevocationSet::check_credential(const Credential& credential) const
       std::ranges::any_of(credential.delegator_hashes, is_revoked)) {
     return make_error(ErrorCode::kTokenRevoked, "the token's subject or grantor was revoked");
   }
-  if (issuer_hash != 0 && confirmed_issuer_key_hashes_ &&
-      !confirmed_issuer_key_hashes_->contains(issuer_hash)) {
-    return make_error(ErrorCode::kUnavailable, "no gateway has reported issuer_key={} yet",
-                      issuer_hash);
+  return check_unknown_origin(credential);
+}
+
+Result<void> RevocationSet::check_keys(const Credential& credential) const {
+  TICKARENA_RETURN_IF_ERROR(keys_.check_key(credential.key_hash));
+  if (credential.origin_key_hash != 0 && credential.origin_key_hash != credential.key_hash) {
+    TICKARENA_RETURN_IF_ERROR(keys_.check_key(credential.origin_key_hash));
+  }
+  if (const CreatorToken& creator = credential.creator_token;
+      creator.key_hash != 0 && keys_.is_refused_before(creator.key_hash, creator.expires_at)) {
+    return keys_.check_key(creator.key_hash);
+  }
+  return credential.issuer_key_hash == 0 ? Result<void>()
+                                         : keys_.check_issuer_key(credential.issuer_key_hash);
+}
+
+Result<void> RevocationSet::check_unknown_origin(const Credential& credential) const {
+  const UnknownOrigin origin = credential.unknown_origin;
+  if ((origin == UnknownOrigin::kCreators && last_revocation_time_ >= credential.issued_at) ||
+      (origin == UnknownOrigin::kCreatorsAndTime && last_revocation_time_)) {
+    return make_error(ErrorCode::kTokenRevoked,
+                      "the token comes from a link from before release 0.3.0, whose creator may "
+                      "have been revoked; ask for a new link");
+  }
+  if (origin >= UnknownOrigin::kIssuer && keys_.has_sign_in_refusal_since(credential.issued_at)) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "the token comes from one without the claim issuer_key, whose sign-in key "
+                      "may have been disabled or deleted; sign in again, or ask for a new link");
   }
   return {};
 }

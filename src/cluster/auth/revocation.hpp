@@ -4,13 +4,11 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
-#include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/error.hpp"
-#include "cluster/auth/key_deletion_times.hpp"
+#include "cluster/auth/key_policy.hpp"
 
 namespace tickarena {
 
@@ -20,8 +18,18 @@ struct TokenClaims;
 struct CreatorToken {
   uint64_t key_hash = 0;
   std::chrono::sys_seconds expires_at{};
-  /// When it created the link, or 0 if unknown. The link's `iat` is inherited and may be far older.
-  std::chrono::sys_seconds used_at{};
+};
+
+/// What a token from before release 0.3.0, or one that came from it, does not record. Each value
+/// includes the earlier ones.
+enum class UnknownOrigin : uint8_t {
+  kNone,
+  /// The sign-in key, if any, of the first token of its chain.
+  kIssuer,
+  /// The subjects that created the links of the chain.
+  kCreators,
+  /// When their tokens were issued, for a link of POST /v1/tokens.
+  kCreatorsAndTime,
 };
 
 /// What an open connection keeps of its token, to notice a later revocation. Subjects are hashed,
@@ -37,6 +45,7 @@ struct Credential {
   uint64_t issuer_key_hash = 0;
   uint64_t origin_key_hash = 0;
   CreatorToken creator_token;
+  UnknownOrigin unknown_origin = UnknownOrigin::kNone;
 };
 
 [[nodiscard]] Credential make_credential(const TokenClaims& claims);
@@ -44,49 +53,37 @@ struct Credential {
 /// How far a token's `iat` may be ahead, as from the clock of a sign-in service.
 inline constexpr std::chrono::seconds kClockSkewMax{60};
 
-/// The revocations of the whole cluster.
+/// The revoked subjects and the key states of the whole cluster, as one node knows them.
 class RevocationSet {
  public:
+  RevocationSet() = default;
+  explicit RevocationSet(KeyPolicy keys) : keys_(std::move(keys)) {}
+
   /// Revokes the tokens with `subject` as subject or grantor that were issued until `revoked_at`.
   void revoke_subject(std::string_view subject,
                       std::chrono::sys_seconds revoked_at = std::chrono::sys_seconds::max());
-  /// Rejects the tokens with `key_hash` as their issuer key.
-  void add_key_deletion(uint64_t key_hash) { deleted_key_hashes_.insert(key_hash); }
-  [[nodiscard]] bool is_key_deleted(uint64_t key_hash) const {
-    return deleted_key_hashes_.contains(key_hash);
-  }
-  /// Rejects the tokens of every key other than `valid_key_hashes`.
-  void restrict_keys(std::set<uint64_t> valid_key_hashes);
-  /// Applies restrict_keys() to Credential::issuer_key_hash too.
-  void require_issuer_keys() { requires_issuer_keys_ = true; }
-  /// Rejects these values of Credential::issuer_key_hash.
-  void remove_issuer_keys(std::set<uint64_t> key_hashes) {
-    removed_issuer_key_hashes_ = std::move(key_hashes);
-  }
-  /// Defers every other nonzero Credential::issuer_key_hash, whose key may be new or removed.
-  void confirm_issuer_keys(std::set<uint64_t> key_hashes) {
-    confirmed_issuer_key_hashes_ = std::move(key_hashes);
-  }
+  /// Makes check_freshness() and check_credential() fail with `error`.
+  void mark_outdated(Error error) { freshness_ = tl::unexpected(std::move(error)); }
 
-  /// Fails with kTokenRevoked, with kUnauthenticated for a removed key, or with kUnavailable for an
-  /// unconfirmed one.
+  [[nodiscard]] KeyPolicy& get_keys() { return keys_; }
+  [[nodiscard]] const KeyPolicy& get_keys() const { return keys_; }
+  [[nodiscard]] Result<void> check_freshness() const { return freshness_; }
+  /// Fails with kTokenRevoked, kUnauthenticated, or kUnavailable if this node cannot decide.
   [[nodiscard]] Result<void> check_credential(const Credential& credential) const;
   /// Returns the earliest time from `wall_time` on at which a valid token of `subject` is issued.
   [[nodiscard]] std::chrono::sys_seconds get_issue_time(std::string_view subject,
                                                         std::chrono::sys_seconds wall_time) const;
 
  private:
-  /// Returns whether the key of `credential.creator_token` was deleted before that token expired.
-  [[nodiscard]] bool has_ended_early(const Credential& credential) const;
+  [[nodiscard]] Result<void> check_keys(const Credential& credential) const;
+  /// Fails if a revocation or key refusal may have been meant for the origin of `credential`.
+  [[nodiscard]] Result<void> check_unknown_origin(const Credential& credential) const;
 
   /// By subject hash.
   std::map<uint64_t, std::chrono::sys_seconds> revocation_times_;
-  KeyDeletionTimes key_deletion_times_;
-  std::set<uint64_t> deleted_key_hashes_;
-  std::optional<std::set<uint64_t>> valid_key_hashes_;
-  bool requires_issuer_keys_ = false;
-  std::set<uint64_t> removed_issuer_key_hashes_;
-  std::optional<std::set<uint64_t>> confirmed_issuer_key_hashes_;
+  std::optional<std::chrono::sys_seconds> last_revocation_time_;
+  KeyPolicy keys_;
+  Result<void> freshness_;
 };
 
 }  // namespace tickarena

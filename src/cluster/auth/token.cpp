@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <cmath>
 #include <functional>
 #include <limits>
@@ -26,6 +25,7 @@ namespace {
 
 /// The end of the year 2199, which a nanosecond clock can still represent.
 constexpr long kExpiryMax = 7'258'118'399;
+constexpr std::string_view kLinkGrantorPrefix = "link-";
 
 using Json = nlohmann::json;
 
@@ -123,19 +123,6 @@ std::string encode_part(const Json& object) {
   return encode_base64_url(object.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
-/// Reveals nothing of a secret.
-uint64_t hash_key(const TokenKey& key) {
-  return hash_bytes(key.public_key == nullptr ? compute_signature(key, "fingerprint") : key.text);
-}
-
-std::set<uint64_t> hash_keys(const std::vector<TokenKey>& keys) {
-  std::set<uint64_t> key_hashes;
-  for (const TokenKey& key : keys) {
-    key_hashes.insert(hash_key(key));
-  }
-  return key_hashes;
-}
-
 struct SignedPayload {
   Json payload;
   const TokenKey* key;
@@ -185,6 +172,26 @@ bool has_audience(const Json& payload, const std::string& audience) {
          std::find(claim->begin(), claim->end(), Json(audience)) != claim->end();
 }
 
+/// Recognizes the tokens that releases before 0.3.0 signed, and the identities that 0.3.0 gave for
+/// them. `claims` are those of `payload`, which `token` encodes.
+UnknownOrigin detect_unknown_origin(const TokenClaims& claims, const Json& payload,
+                                    std::string_view token) {
+  // The encoding of `{"arena":`. Every release sorts the claims and writes no whitespace, so a
+  // payload that begins otherwise was signed by the operator's own program, or has no arena.
+  constexpr std::string_view kPayloadPrefix = ".eyJhcmVuYSI6";
+  const bool has_random_nonce =
+      claims.link_nonce != 0 &&
+      std::cmp_not_equal(claims.link_nonce, claims.expires_at.time_since_epoch().count());
+  if (payload.contains("issuer_key") || has_random_nonce ||
+      !token.substr(token.find('.')).starts_with(kPayloadPrefix)) {
+    return UnknownOrigin::kNone;
+  }
+  if (claims.grantor.starts_with(kLinkGrantorPrefix)) {
+    return UnknownOrigin::kCreatorsAndTime;
+  }
+  return claims.link_id == 0 ? UnknownOrigin::kIssuer : UnknownOrigin::kCreators;
+}
+
 Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view token,
                                 std::chrono::sys_seconds wall_time) {
   ClaimReader reader(decoded.payload);
@@ -195,7 +202,7 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
                      .expires_at = reader.read_time("exp"),
                      .issued_at = reader.read_time("iat"),
                      .name = reader.read_string("name"),
-                     .key_hash = hash_key(*decoded.key)};
+                     .key_hash = compute_fingerprint(*decoded.key)};
   if (const std::optional<uint64_t> arena = reader.read_integer("arena")) {
     claims.arena_id = ArenaId{*arena};
   }
@@ -215,7 +222,10 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
     claims.issuer_key_hash = reader.read_integer("issuer_key").value_or(0);
     claims.origin_key_hash = reader.read_integer("origin_key").value_or(claims.key_hash);
     claims.creator_token = {reader.read_integer("creator_key").value_or(0),
-                            reader.read_time("creator_exp"), reader.read_time("creator_used_at")};
+                            reader.read_time("creator_exp")};
+    claims.unknown_origin = static_cast<UnknownOrigin>(
+        std::min(reader.read_integer("unknown_origin").value_or(0),
+                 static_cast<uint64_t>(UnknownOrigin::kCreatorsAndTime)));
   } else if (claims.role == Role::kAdmin || claims.subject.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a sign-in service's token needs a subject and cannot have role=admin");
@@ -225,7 +235,11 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
   TICKARENA_RETURN_IF_ERROR(reader.get_status());
   if (claims.subject.empty() && claims.grantor.empty()) {
     // A link that no leader stores gets a name by which an admin can revoke it and its identities.
-    claims.grantor = fmt::format("link-{:016x}", hash_bytes(token.substr(0, token.rfind('.'))));
+    claims.grantor =
+        fmt::format("{}{:016x}", kLinkGrantorPrefix, hash_bytes(token.substr(0, token.rfind('.'))));
+  }
+  if (claims.issuer_key_hash == 0 && claims.unknown_origin == UnknownOrigin::kNone) {
+    claims.unknown_origin = detect_unknown_origin(claims, decoded.payload, token);
   }
   TICKARENA_RETURN_IF_ERROR(validate_claims(claims));
   return claims;
@@ -261,55 +275,22 @@ struct TokenAuthority::State {
   std::string secret_keys;
   std::string public_keys;
   std::shared_ptr<const std::vector<TokenKey>> keys;
+  /// Null if no secret key is enabled.
   std::shared_ptr<const TokenKey> signing_key;
-  KeyReloads reloads;
   std::shared_ptr<const RevocationSet> revocations = std::make_shared<RevocationSet>();
-  std::atomic<bool> awaits_revocations = false;
-  std::atomic<bool> has_suspect_keys = false;
-  /// False if every secret key is deleted and unconfirmed.
-  std::atomic<bool> has_valid_key = true;
-  std::atomic<uint64_t> key_load_count = 0;
-  std::map<uint64_t, std::chrono::sys_seconds> used_issuer_keys;
 
   /// `mutex` must be locked.
   void publish_revocations(RevocationSet new_revocations) {
-    std::erase_if(reloads.confirmed_keys, [&](uint64_t key_hash) {
-      return revocations->is_key_deleted(key_hash) && !new_revocations.is_key_deleted(key_hash);
+    std::set<uint64_t> fingerprints;
+    std::ranges::transform(*keys, std::inserter(fingerprints, fingerprints.end()),
+                           compute_fingerprint);
+    KeyPolicy& policy = new_revocations.get_keys();
+    policy.set_loaded_keys(std::move(fingerprints));
+    const auto enabled_key = std::ranges::find_if(*keys, [&](const TokenKey& key) {
+      return key.public_key == nullptr && policy.check_key(compute_fingerprint(key));
     });
-    std::set<uint64_t> key_hashes = hash_keys(*keys);
-    std::erase_if(key_hashes, [&](uint64_t key_hash) {
-      return new_revocations.is_key_deleted(key_hash) && !reloads.confirmed_keys.contains(key_hash);
-    });
-    const auto valid_key = std::ranges::find_if(*keys, [&](const TokenKey& key) {
-      return key.public_key == nullptr && key_hashes.contains(hash_key(key));
-    });
-    has_valid_key = valid_key != keys->end();
-    signing_key = {keys, has_valid_key ? &*valid_key : &keys->front()};
-    new_revocations.restrict_keys(std::move(key_hashes));
+    signing_key = {keys, enabled_key == keys->end() ? nullptr : &*enabled_key};
     revocations = std::make_shared<RevocationSet>(std::move(new_revocations));
-  }
-
-  [[nodiscard]] bool needs_confirmation() const {
-    return !has_valid_key || (has_suspect_keys && key_load_count == 1);
-  }
-
-  /// Call before `new_keys` replaces `keys`. `mutex` must be locked.
-  void record_reload(const std::vector<TokenKey>& new_keys) {
-    const std::set<uint64_t> previous_hashes = hash_keys(*keys);
-    const std::set<uint64_t> previously_confirmed = std::exchange(reloads.confirmed_keys, {});
-    for (const TokenKey& key : new_keys) {
-      const uint64_t key_hash = hash_key(key);
-      const bool is_deleted = revocations->is_key_deleted(key_hash);
-      if (is_deleted && !previous_hashes.contains(key_hash)) {
-        reloads.removed_keys.insert(key_hash);
-        reloads.confirmed_keys.insert(key_hash);
-      } else if (is_deleted && (needs_confirmation() || key.public_key != nullptr ||
-                                previously_confirmed.contains(key_hash))) {
-        reloads.confirmed_keys.insert(key_hash);
-      }
-    }
-    std::ranges::set_difference(previous_hashes, hash_keys(new_keys),
-                                std::inserter(reloads.removed_keys, reloads.removed_keys.end()));
   }
 
   std::shared_ptr<const TokenKey> get_signing_key() {
@@ -340,13 +321,9 @@ Result<void> TokenAuthority::set_keys(std::string_view secret_keys, std::string_
   Result<std::vector<TokenKey>> keys = parse_token_keys(secret_keys, public_keys);
   TICKARENA_RETURN_IF_ERROR(keys);
   const std::scoped_lock lock(state_->mutex);
-  if (state_->keys != nullptr) {
-    state_->record_reload(*keys);
-  }
   state_->keys = std::make_shared<std::vector<TokenKey>>(std::move(*keys));
   state_->secret_keys = secret_keys;
   state_->public_keys = public_keys;
-  ++state_->key_load_count;
   state_->publish_revocations(*state_->revocations);
   return {};
 }
@@ -361,64 +338,32 @@ std::string TokenAuthority::get_public_keys() const {
   return state_->public_keys;
 }
 
-std::vector<uint64_t> TokenAuthority::get_key_fingerprints() const {
+std::vector<uint64_t> TokenAuthority::list_fingerprints(pb::KeyKind kind) const {
   std::vector<uint64_t> fingerprints;
   for (const auto keys = state_->get_keys(); const TokenKey& key : *keys) {
-    if (key.public_key == nullptr) {
-      fingerprints.push_back(hash_key(key));
+    if ((key.public_key == nullptr) == (kind == pb::KEY_KIND_TOKEN)) {
+      fingerprints.push_back(compute_fingerprint(key));
     }
   }
   return fingerprints;
 }
 
-void TokenAuthority::set_keys_suspect(bool are_suspect) {
-  state_->has_suspect_keys = are_suspect;
-}
-
-KeyReloads TokenAuthority::get_key_reloads() const {
+void TokenAuthority::require_revocations(std::string_view cause) {
   const std::scoped_lock lock(state_->mutex);
-  return state_->reloads;
-}
-
-Result<void> TokenAuthority::check_keys() const {
-  if (state_->needs_confirmation()) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        "client.token_key_file shares no key with most gateways and routers, or has one that they "
-        "deleted; install their file and reload, or reload to confirm this one");
-  }
-  return {};
-}
-
-void TokenAuthority::require_revocations() {
-  state_->awaits_revocations = true;
+  RevocationSet revocations = *state_->revocations;
+  revocations.mark_outdated(
+      {ErrorCode::kUnavailable, fmt::format("{}, so it cannot check for revoked tokens", cause)});
+  state_->publish_revocations(std::move(revocations));
 }
 
 void TokenAuthority::set_revocations(RevocationSet revocations) {
   const std::scoped_lock lock(state_->mutex);
   state_->publish_revocations(std::move(revocations));
-  state_->awaits_revocations = false;
 }
 
 std::shared_ptr<const RevocationSet> TokenAuthority::get_revocations() const {
   const std::scoped_lock lock(state_->mutex);
   return state_->revocations;
-}
-
-std::vector<uint64_t> TokenAuthority::list_issuer_keys() const {
-  const auto keys = state_->get_keys();
-  std::vector<uint64_t> key_hashes;
-  for (const TokenKey& key : *keys) {
-    if (key.algorithm != kSecretKeyAlgorithm) {
-      key_hashes.push_back(hash_key(key));
-    }
-  }
-  return key_hashes;
-}
-
-std::map<uint64_t, std::chrono::sys_seconds> TokenAuthority::get_used_issuer_keys() const {
-  const std::scoped_lock lock(state_->mutex);
-  return state_->used_issuer_keys;
 }
 
 Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const {
@@ -432,15 +377,21 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
   add_claim(payload, "link", claims.link_id);
   add_claim(payload, "link_nonce", claims.link_nonce);
   add_claim(payload, "delegators", claims.delegator_hashes);
-  add_claim(payload, "issuer_key", claims.issuer_key_hash);
-  add_claim(payload, "arena", claims.arena_id.value_or(ArenaId{}).value);
+  add_claim(payload, "unknown_origin", static_cast<uint64_t>(claims.unknown_origin));
+  if (claims.arena_id) {
+    payload["arena"] = claims.arena_id->value;
+    // Also 0, which distinguishes the token from those of detect_unknown_origin().
+    payload["issuer_key"] = claims.issuer_key_hash;
+  }
   const auto key = state_->get_signing_key();
-  const uint64_t key_hash = hash_key(*key);
+  if (key == nullptr) {
+    return make_error(ErrorCode::kUnavailable, "the node has no enabled token key");
+  }
+  const uint64_t key_hash = compute_fingerprint(*key);
   if (claims.creator_token.key_hash != 0 && (claims.creator_token.key_hash != key_hash ||
                                              claims.creator_token.expires_at > claims.expires_at)) {
     add_claim(payload, "creator_key", claims.creator_token.key_hash);
     add_claim(payload, "creator_exp", claims.creator_token.expires_at.time_since_epoch().count());
-    add_claim(payload, "creator_used_at", claims.creator_token.used_at.time_since_epoch().count());
   }
   if (claims.origin_key_hash != key_hash) {
     add_claim(payload, "origin_key", claims.origin_key_hash);
@@ -452,14 +403,15 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
 
 Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,
                                                  std::chrono::sys_seconds wall_time) const {
-  if (state_->awaits_revocations) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the node has no cluster map yet, so it cannot check for revoked tokens");
-  }
-  TICKARENA_RETURN_IF_ERROR(check_keys());
+  const std::shared_ptr<const RevocationSet> revocations = get_revocations();
+  TICKARENA_RETURN_IF_ERROR(revocations->check_freshness());
   const auto keys = state_->get_keys();
   const Result<SignedPayload> decoded = decode_token(token, *keys);
-  TICKARENA_RETURN_IF_ERROR(decoded);
+  if (!decoded) {
+    // Another node may have the token's key.
+    TICKARENA_RETURN_IF_ERROR(revocations->get_keys().check_readiness());
+    return tl::unexpected(decoded.error());
+  }
   if (!has_audience(decoded->payload, audience_)) {
     return make_error(ErrorCode::kUnauthenticated, "the token's audience is not this cluster");
   }
@@ -472,11 +424,7 @@ Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,
     return make_error(ErrorCode::kTokenExpired, "the token expired at exp={}",
                       claims->expires_at.time_since_epoch().count());
   }
-  if (claims->issuer_key_hash != 0) {
-    const std::scoped_lock lock(state_->mutex);
-    state_->used_issuer_keys.try_emplace(claims->issuer_key_hash, wall_time);
-  }
-  TICKARENA_RETURN_IF_ERROR(get_revocations()->check_credential(make_credential(*claims)));
+  TICKARENA_RETURN_IF_ERROR(revocations->check_credential(make_credential(*claims)));
   return claims;
 }
 

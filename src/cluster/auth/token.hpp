@@ -1,10 +1,8 @@
 #pragma once
 
 #include <chrono>
-#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -52,17 +50,9 @@ struct TokenClaims {
   /// Identifies the secret key of the link or identity from which this token came. Deleting that
   /// key ends this token, whichever key has signed it.
   uint64_t origin_key_hash = 0;
-  /// Deleting its key before it expires ends this token. A later deletion does not.
+  /// Disabling or deleting its key ends this token only if that happens before it expires.
   CreatorToken creator_token;
-};
-
-/// What the reloads of a process have done to token keys and sign-in keys, by fingerprint.
-struct KeyReloads {
-  /// Removed by any reload, or added by one while deleted. One that is loaded was thus restored.
-  std::set<uint64_t> removed_keys;
-  /// Restored by a reload, or kept by one although deleted. Keeping a secret key counts only if
-  /// check_keys() failed, because otherwise nothing has told the operator of its deletion.
-  std::set<uint64_t> confirmed_keys;
+  UnknownOrigin unknown_origin = UnknownOrigin::kNone;
 };
 
 /// Returns kPermissionDenied unless `claims` names `arena_id` or is an admin's.
@@ -79,37 +69,29 @@ class TokenAuthority {
   static Result<TokenAuthority> create(std::string_view secret_keys, std::string audience,
                                        std::string_view public_keys = {});
 
-  /// `secret_keys` has one key of at least 32 bytes per line: the first signs, and all verify.
+  /// `secret_keys` has one key of at least 32 bytes per line: the first enabled one signs.
   /// `public_keys` has the PEM keys of sign-in services. Changes nothing on failure.
   Result<void> set_keys(std::string_view secret_keys, std::string_view public_keys);
   /// Returns the `secret_keys` in use.
   [[nodiscard]] std::string get_secret_keys() const;
   /// Returns the `public_keys` in use.
   [[nodiscard]] std::string get_public_keys() const;
-  /// Identifies each secret key without revealing it.
-  [[nodiscard]] std::vector<uint64_t> get_key_fingerprints() const;
-  /// While set, verify_token() fails with kUnavailable. It has no effect after a call of set_keys()
-  /// other than that of create(), by which the operator has confirmed the keys.
-  void set_keys_suspect(bool are_suspect);
-  [[nodiscard]] KeyReloads get_key_reloads() const;
-  /// Returns the error that set_keys_suspect() causes, or that every secret key is refused.
-  [[nodiscard]] Result<void> check_keys() const;
-  /// Makes verify_token() fail with kUnavailable until set_revocations() is called.
-  void require_revocations();
-  /// Replaces the cluster-wide revocations. A secret key that they list as deleted neither signs
-  /// nor verifies, unless it is among KeyReloads::confirmed_keys.
+  /// Identifies each loaded key of `kind`, in the order of its file.
+  [[nodiscard]] std::vector<uint64_t> list_fingerprints(pb::KeyKind kind) const;
+  /// Makes every check of a token or credential fail with kUnavailable and `cause`, until
+  /// set_revocations() is called.
+  void require_revocations(std::string_view cause);
+  /// Replaces the cluster-wide revocations and key states.
   void set_revocations(RevocationSet revocations);
   /// Never null. Also covers the tokens of keys that set_keys() has removed.
   [[nodiscard]] std::shared_ptr<const RevocationSet> get_revocations() const;
-  /// Returns TokenClaims::issuer_key_hash for each of the `public_keys`.
-  [[nodiscard]] std::vector<uint64_t> list_issuer_keys() const;
-  /// Returns when verify_token() first saw each TokenClaims::issuer_key_hash.
-  [[nodiscard]] std::map<uint64_t, std::chrono::sys_seconds> get_used_issuer_keys() const;
 
-  /// Fails with kInvalidArgument if `claims` breaks a rule of TokenClaims.
+  /// Fails with kInvalidArgument if `claims` breaks a rule of TokenClaims, and with kUnavailable
+  /// without an enabled secret key.
   [[nodiscard]] Result<std::string> sign_token(const TokenClaims& claims) const;
-  /// Fails with kTokenExpired, kTokenRevoked, or kUnauthenticated for any other defect. The
-  /// revocations of an arena are its leader's and routers' to check.
+  /// Fails with kTokenExpired, kTokenRevoked, kUnavailable if this node cannot decide, or
+  /// kUnauthenticated for any other defect. The revocations of an arena are its leader's and
+  /// routers' to check.
   [[nodiscard]] Result<TokenClaims> verify_token(std::string_view token,
                                                  std::chrono::sys_seconds wall_time) const;
 

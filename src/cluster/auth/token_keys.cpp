@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "base/assert.hpp"
+#include "base/hash.hpp"
 
 namespace tickarena {
 namespace {
@@ -130,6 +131,17 @@ Result<std::vector<TokenKey>> parse_secret_keys(std::string_view text) {
   return keys;
 }
 
+Result<void> add_public_keys(std::string_view text, std::vector<TokenKey>& keys) {
+  while (skip_whitespace(text)) {
+    const std::string_view block = text.substr(0, text.find(kPemPrefix, 1));
+    text.remove_prefix(block.size());
+    Result<TokenKey> key = parse_public_key(block);
+    TICKARENA_RETURN_IF_ERROR(key);
+    keys.push_back(std::move(*key));
+  }
+  return {};
+}
+
 bool has_secret_signature(const TokenKey& secret_key, ByteView input, ByteView signature) {
   const Bytes expected = compute_signature(secret_key, input);
   return signature.size() == expected.size() &&
@@ -143,18 +155,25 @@ Result<std::vector<TokenKey>> parse_token_keys(std::string_view secret_keys,
   Result<std::vector<TokenKey>> secrets = parse_secret_keys(secret_keys);
   TICKARENA_RETURN_IF_ERROR(secrets);
   std::vector<TokenKey> keys = std::move(*secrets);
-  while (skip_whitespace(public_keys)) {
-    const std::string_view block = public_keys.substr(0, public_keys.find(kPemPrefix, 1));
-    public_keys.remove_prefix(block.size());
-    Result<TokenKey> key = parse_public_key(block);
-    TICKARENA_RETURN_IF_ERROR(key);
-    keys.push_back(std::move(*key));
-  }
+  TICKARENA_RETURN_IF_ERROR(add_public_keys(public_keys, keys));
   if (keys.size() > kKeyCountMax) {
     return make_error(ErrorCode::kInvalidArgument, "token key_count={} exceeds the maximum of {}",
                       keys.size(), kKeyCountMax);
   }
   return keys;
+}
+
+Result<std::vector<TokenKey>> parse_key_file(std::string_view text) {
+  if (text.find(kPemPrefix) == std::string_view::npos) {
+    return parse_secret_keys(text);
+  }
+  std::vector<TokenKey> keys;
+  TICKARENA_RETURN_IF_ERROR(add_public_keys(text, keys));
+  return keys;
+}
+
+uint64_t compute_fingerprint(const TokenKey& key) {
+  return hash_bytes(key.public_key == nullptr ? compute_signature(key, "fingerprint") : key.text);
 }
 
 Bytes compute_signature(const TokenKey& secret_key, ByteView input) {

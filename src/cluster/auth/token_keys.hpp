@@ -30,6 +30,11 @@ struct TokenKey {
 /// public keys: RSA of at least 2,048 bits for RS256, or P-256 for ES256. Secrets come first.
 [[nodiscard]] Result<std::vector<TokenKey>> parse_token_keys(std::string_view secret_keys,
                                                              std::string_view public_keys);
+/// Parses either of those files.
+[[nodiscard]] Result<std::vector<TokenKey>> parse_key_file(std::string_view text);
+
+/// Identifies `key`, and reveals nothing of a secret.
+[[nodiscard]] uint64_t compute_fingerprint(const TokenKey& key);
 
 /// Returns the HS256 signature of `input`.
 [[nodiscard]] Bytes compute_signature(const TokenKey& secret_key, ByteView input);

@@ -10,7 +10,7 @@
 
 #include "base/compression.hpp"
 #include "base/hash.hpp"
-#include "cluster/auth/key_deletion_times.hpp"
+#include "cluster/auth/key_records.hpp"
 #include "history/backup/backup_directory.hpp"
 #include "history/backup/backup_plan.hpp"
 #include "history/backup/record_comparison.hpp"
@@ -83,6 +83,7 @@ Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t
 Result<RevocationTimes> find_missing_revocations(ApiClient& client, RevocationTimes revocations) {
   const Result<RevocationTimes> present = list_revocations(client);
   TICKARENA_RETURN_IF_ERROR(present);
+  keep_missing_key_records(revocations, *present);
   std::erase_if(revocations, [&](const auto& revocation) {
     const auto time = present->find(revocation.first);
     return time != present->end() && time->second >= revocation.second;
@@ -109,11 +110,10 @@ Result<void> send_revocations(ApiClient& client, const RevocationTimes& revocati
     return {};
   };
   std::vector<Bytes> bodies;
-  for (const auto& [subject, unix_s] : std::views::reverse(revocations)) {
+  for (const auto& [subject, unix_s] : revocations) {
     Bytes body = nlohmann::json{{"subject", subject}, {"revoked_at", unix_s}}.dump();
-    if (subject.starts_with(kKeySubjectPrefix)) {
-      // A deletion ends valid links while its reinstatement or a later deletion is missing.
-      // Descending order stores those first.
+    if (parse_key_record(subject, unix_s)) {
+      // First, because the cluster refuses one that needs the operator's decision.
       TICKARENA_RETURN_IF_ERROR(send_body(client, body));
     } else {
       bodies.push_back(std::move(body));

@@ -7,13 +7,12 @@
 
 #include "base/assert.hpp"
 #include "base/coverage.hpp"
-#include "roles/controller/key_deletions.hpp"
 #include "roles/controller/node_requests.hpp"
 
 namespace tickarena {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 /// Between two maps that differ in loads alone.
 constexpr Duration kUpdateInterval = 500ms;
 /// Changes within this time share one map.
@@ -94,8 +93,7 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   nodes_.clear();
   drained_ids_.clear();
   revocations_.clear();
-  deleted_key_fingerprints_.clear();
-  key_histories_.clear();
+  keys_ = {};
   initial_partition_count_ = 0;
   partitions_.clear();
   history_id_ = kNoHistory;
@@ -165,11 +163,7 @@ void Controller::save_snapshot(SnapshotCallback callback) {
     snapshot.add_drained_node_ids(node_id.value);
   }
   write_revocations(revocations_, *snapshot.mutable_revocations());
-  snapshot.mutable_deleted_token_key_fingerprints()->Add(deleted_key_fingerprints_.begin(),
-                                                         deleted_key_fingerprints_.end());
-  for (const auto& [node_id, history] : key_histories_) {
-    *snapshot.add_key_histories() = history;
-  }
+  keys_.write_snapshot(snapshot);
   snapshot.set_initial_partition_count(initial_partition_count_);
   callback(snapshot.SerializeAsString());
 }
@@ -178,8 +172,7 @@ Result<void> Controller::load_snapshot(ByteView snapshot) {
   nodes_.clear();
   drained_ids_.clear();
   revocations_.clear();
-  deleted_key_fingerprints_.clear();
-  key_histories_.clear();
+  keys_ = {};
   initial_partition_count_ = 0;
   partitions_.clear();
   return apply_update(snapshot);
@@ -213,21 +206,13 @@ Result<void> Controller::apply_update(ByteView bytes) {
   for (const uint32_t node_id : update.undrained_node_ids()) {
     drained_ids_.erase(NodeId{node_id});
   }
+  keys_.apply_update(update);
   merge_revocations(update.revocations(), revocations_);
   if (update.has_initial_partition_count()) {
     initial_partition_count_ = update.initial_partition_count();
   }
-  for (const pb::NodeKeyHistory& history : update.key_histories()) {
-    key_histories_[NodeId{history.node_id()}] = history;
-  }
-  deleted_key_fingerprints_.insert(update.deleted_token_key_fingerprints().begin(),
-                                   update.deleted_token_key_fingerprints().end());
-  for (const uint64_t fingerprint : update.reinstated_token_key_fingerprints()) {
-    deleted_key_fingerprints_.erase(fingerprint);
-  }
   for (const uint32_t node_id : update.removed_node_ids()) {
     nodes_.erase(NodeId{node_id});
-    key_histories_.erase(NodeId{node_id});
     drained_ids_.erase(NodeId{node_id});
   }
   return {};
@@ -256,14 +241,18 @@ void Controller::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView m
   }
 }
 
-void Controller::queue_request(NodeId gateway_id, const pb::NodeRequest& request) {
-  QueuedRequest queued{gateway_id, request};
-  const auto sender = nodes_.find(gateway_id);
+void Controller::queue_request(NodeId sender_id, const pb::NodeRequest& request) {
+  QueuedRequest queued{sender_id, request};
+  const auto sender = nodes_.find(sender_id);
+  // A leaked key signs admin tokens, so no gateway may change a key.
+  const pb::NodeRole role =
+      request.has_key_change() ? pb::NODE_ROLE_SEQUENCER : pb::NODE_ROLE_GATEWAY;
   if (!leadership_) {
     send_response(queued, make_no_leader_error());
-  } else if (sender == nodes_.end() || sender->second.role() != pb::NODE_ROLE_GATEWAY) {
-    send_response(queued, make_error(ErrorCode::kUnavailable,
-                                     "node_id={} is not a registered gateway", gateway_id));
+  } else if (sender == nodes_.end() || sender->second.role() != role) {
+    send_response(
+        queued, make_error(ErrorCode::kUnavailable, "node_id={} is not a registered {}", sender_id,
+                           request.has_key_change() ? "sequencer" : "gateway"));
   } else if (leadership_->queued_requests.size() >= kQueuedRequestCountMax) {
     send_response(queued,
                   make_error(ErrorCode::kOverloaded, "the controller has {} queued requests",
@@ -316,28 +305,20 @@ void Controller::add_next_request(pb::ControllerUpdate& update) {
   std::deque<QueuedRequest>& queue = leadership_->queued_requests;
   for (; !queue.empty() && !leadership_->proposed_request; queue.pop_front()) {
     const pb::NodeRequest& request = queue.front().request;
-    if (const Result<void> valid =
-            validate_node_request(make_map(), request, options_.replication_factor);
-        !valid) {
-      send_response(queue.front(), valid);
-      continue;
-    }
-    record_coverage("controller.node_request");
-    spdlog::info("applying {} to node_id={}", pb::NodeAction_Name(request.action()),
-                 request.node_id());
-    if (request.action() == pb::NODE_ACTION_DRAIN) {
-      update.add_drained_node_ids(request.node_id());
-    } else if (request.action() == pb::NODE_ACTION_CANCEL_DRAIN) {
-      update.add_undrained_node_ids(request.node_id());
+    const Result<void> added =
+        request.has_key_change()
+            ? add_key_change(make_map(), request.key_change(), environment_.get_wall_time(), update)
+            : add_node_request(make_map(), request, options_.replication_factor, update);
+    if (added) {
+      leadership_->proposed_request = queue.front();
     } else {
-      update.add_removed_node_ids(request.node_id());
+      send_response(queue.front(), added);
     }
-    leadership_->proposed_request = queue.front();
   }
 }
 
 void Controller::send_response(const QueuedRequest& queued, const Result<void>& result) {
-  network_.send(queued.gateway_id, Channel::kCluster,
+  network_.send(queued.sender_id, Channel::kCluster,
                 make_response(queued.request.request_id(), result));
 }
 
@@ -358,6 +339,7 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
             .is_alive = true,
             .load = report.load()};
   leadership_->tracker.record_report(node_id, report);
+  leadership_->key_planner.record_report(report);
   if (has_complete_reports()) {
     schedule_update();
   }
@@ -463,10 +445,10 @@ void Controller::propose_changes(Instant now) {
       update.add_removed_node_ids(node_id.value);
     }
   }
-  add_key_changes(make_map(), now < leadership_->reports_complete_time,
-                  environment_.get_wall_time(), update);
   write_revocations(std::exchange(leadership_->unsaved_revocations, {}),
                     *update.mutable_revocations());
+  keys_.add_legacy_deletions(environment_.get_wall_time(), update);
+  leadership_->key_planner.add_changes(make_map(), now, update);
   add_next_request(update);
   leadership_->tracker.add_phase_changes(partitions_, update);
   add_initial_partition_count(update);
@@ -606,9 +588,6 @@ pb::ClusterMap Controller::make_map() const {
     *entry.mutable_description() = description;
     entry.set_is_alive(status.is_alive);
     *entry.mutable_load() = status.load;
-    if (const auto stored = key_histories_.find(node_id); stored != key_histories_.end()) {
-      *entry.mutable_key_history() = stored->second.history();
-    }
     entry.set_is_drain_requested(drained_ids_.contains(node_id));
     entry.set_is_draining(entry.is_drain_requested() ||
                           (status.is_alive && status.load.is_stopping()));
@@ -628,8 +607,7 @@ pb::ClusterMap Controller::make_map() const {
     }
   }
   write_revocations(revocations_, *map.mutable_revocations());
-  map.mutable_deleted_token_key_fingerprints()->Add(deleted_key_fingerprints_.begin(),
-                                                    deleted_key_fingerprints_.end());
+  *map.mutable_keys() = keys_.get_registry().serialize();
   map.set_initial_partition_count(initial_partition_count_);
   return map;
 }

@@ -8,6 +8,8 @@
 #include "cluster/cluster_client.hpp"
 #include "log/consensus/log_host.hpp"
 #include "proto/controller.pb.h"
+#include "roles/controller/key_planner.hpp"
+#include "roles/controller/key_store.hpp"
 #include "roles/controller/partition_planner.hpp"
 #include "roles/controller/partition_tracker.hpp"
 
@@ -23,7 +25,8 @@ struct ControllerOptions {
   Duration rebalance_interval = 2s;
 };
 
-/// Node membership and the members of each partition: the state machine of partition 0.
+/// Node membership, the members of each partition, revocations and key states: the state machine of
+/// partition 0.
 ///
 /// Its leader collects node reports, plans partitions and publishes the cluster map. Liveness and
 /// loads are not replicated. Nothing on the tick path waits for it.
@@ -47,7 +50,7 @@ class Controller final : private StateMachineProvider,
   };
 
   struct QueuedRequest {
-    NodeId gateway_id;
+    NodeId sender_id;
     pb::NodeRequest request;
   };
 
@@ -66,6 +69,7 @@ class Controller final : private StateMachineProvider,
     std::map<NodeId, NodeStatus> statuses;
     std::map<PartitionId, pb::PartitionLoad> partition_loads;
     PartitionTracker tracker;
+    KeyPlanner key_planner;
     uint32_t requested_partition_count = 0;
     uint32_t initial_partition_count_max = UINT32_MAX;
     /// By then every live node has reported.
@@ -97,7 +101,7 @@ class Controller final : private StateMachineProvider,
 
   Result<void> apply_update(ByteView bytes);
   void record_report(NodeId node_id, const pb::NodeReport& report);
-  void queue_request(NodeId gateway_id, const pb::NodeRequest& request);
+  void queue_request(NodeId sender_id, const pb::NodeRequest& request);
   void queue_report_query(NodeId gateway_id, const pb::PartitionQuery& query);
   /// Returns true if there is a ReportQuery, and the oldest one has all its reports.
   [[nodiscard]] bool has_complete_reports() const;
@@ -125,8 +129,7 @@ class Controller final : private StateMachineProvider,
   std::set<NodeId> drained_ids_;
   /// The time of each revocation, by subject.
   std::map<std::string, int64_t> revocations_;
-  std::set<uint64_t> deleted_key_fingerprints_;
-  std::map<NodeId, pb::NodeKeyHistory> key_histories_;
+  KeyStore keys_;
   /// See pb::ClusterMap.
   uint32_t initial_partition_count_ = 0;
   PartitionEntries partitions_;

@@ -1,7 +1,10 @@
 #include "roles/controller/node_requests.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "cluster/cluster_health.hpp"
 
@@ -63,6 +66,22 @@ Result<void> validate_node_request(const pb::ClusterMap& map, const pb::NodeRequ
       return make_error(ErrorCode::kInvalidArgument, "action={} is unknown",
                         static_cast<int>(request.action()));
   }
+}
+
+Result<void> add_node_request(const pb::ClusterMap& map, const pb::NodeRequest& request,
+                              size_t replication_factor, pb::ControllerUpdate& update) {
+  TICKARENA_RETURN_IF_ERROR(validate_node_request(map, request, replication_factor));
+  record_coverage("controller.node_request");
+  spdlog::info("applying {} to node_id={}", pb::NodeAction_Name(request.action()),
+               request.node_id());
+  if (request.action() == pb::NODE_ACTION_DRAIN) {
+    update.add_drained_node_ids(request.node_id());
+  } else if (request.action() == pb::NODE_ACTION_CANCEL_DRAIN) {
+    update.add_undrained_node_ids(request.node_id());
+  } else {
+    update.add_removed_node_ids(request.node_id());
+  }
+  return {};
 }
 
 }  // namespace tickarena

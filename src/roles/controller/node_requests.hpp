@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/error.hpp"
-#include "proto/cluster.pb.h"
+#include "proto/controller.pb.h"
 
 namespace tickarena {
 
@@ -10,5 +10,10 @@ namespace tickarena {
 [[nodiscard]] Result<void> validate_node_request(const pb::ClusterMap& map,
                                                  const pb::NodeRequest& request,
                                                  size_t replication_factor);
+/// Adds `request` to `update` if it is valid.
+[[nodiscard]] Result<void> add_node_request(const pb::ClusterMap& map,
+                                            const pb::NodeRequest& request,
+                                            size_t replication_factor,
+                                            pb::ControllerUpdate& update);
 
 }  // namespace tickarena

@@ -126,7 +126,9 @@ class Gateway::Implementation final : private HttpHandler {
     } else if (path == "/healthz") {
       respond(make_health_response());
     } else if (path == "/readyz") {
-      respond(authority_.check_keys()
+      respond(authority_.get_revocations()
+                  ->get_keys()
+                  .check_readiness()
                   .and_then([this] { return check_readiness(cluster_); })
                   .map(make_health_response));
     } else if (path == base_path_) {

@@ -63,14 +63,14 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   claims.issued_at = creator.issued_at;
   claims.issuer_key_hash = creator.issuer_key_hash;
   claims.creator_token = creator.creator_token;
+  claims.unknown_origin = creator.unknown_origin;
   if (creator.arena_id && claims.expires_at <= creator.expires_at) {
     claims.origin_key_hash = creator.origin_key_hash;
   }
   if (creator.arena_id && claims.creator_token.expires_at <= environment_.get_wall_time()) {
     // An old key is deleted once its tokens have expired, which must not end a longer link.
     // A shorter link passes creator_token on to the links that it creates.
-    claims.creator_token = {creator.origin_key_hash, creator.expires_at,
-                            environment_.get_wall_time()};
+    claims.creator_token = {creator.origin_key_hash, creator.expires_at};
   }
   claims.delegator_hashes = creator.delegator_hashes;
   if (!creator.subject.empty() && creator.subject != claims.grantor) {

@@ -3,6 +3,7 @@
 #include <cctype>
 #include <nlohmann/json.hpp>
 
+#include "cluster/auth/key_records.hpp"
 #include "cluster/load_warnings.hpp"
 #include "cluster/partition_members.hpp"
 #include "history/records/engine_records.hpp"
@@ -136,8 +137,8 @@ Json format_roster_entry(const pb::RosterEntry& entry) {
            format_enum_name(pb::ParticipantStatus_Name(entry.status()), "PARTICIPANT_STATUS_")}};
 }
 
-Json format_revocation(const pb::SubjectRevocation& revocation) {
-  return {{"subject", revocation.subject()}, {"revoked_at", revocation.revoked_at_unix_s()}};
+Json format_revocation(const SubjectTimes::value_type& revocation) {
+  return {{"subject", revocation.first}, {"revoked_at", revocation.second}};
 }
 
 }  // namespace
@@ -268,12 +269,16 @@ Bytes format_controls(const world::World& world) {
 }
 
 HttpResponse make_revocation_response(const pb::SubjectRevocation& revocation) {
-  return make_json_response(201, format_revocation(revocation));
+  return make_json_response(
+      201, format_revocation({revocation.subject(), revocation.revoked_at_unix_s()}));
 }
 
 HttpResponse make_revocation_list_response(const pb::ClusterMap& map) {
-  return make_json_response(200,
-                            {{"revocations", format_array(map.revocations(), format_revocation)}});
+  SubjectTimes revocations = format_key_records(map.keys());
+  for (const pb::SubjectRevocation& revocation : map.revocations()) {
+    revocations.emplace(revocation.subject(), revocation.revoked_at_unix_s());
+  }
+  return make_json_response(200, {{"revocations", format_array(revocations, format_revocation)}});
 }
 
 HttpResponse make_cluster_response(const ClusterClient& cluster) {

@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/auth/key_deletion_times.hpp"
+#include "cluster/auth/key_records.hpp"
 
 namespace tickarena {
 namespace {
 
 constexpr Duration kRevocationPollInterval = 20ms;
+
+std::optional<pb::KeyEntry> parse_record(const pb::SubjectRevocation& revocation) {
+  return parse_key_record(revocation.subject(), revocation.revoked_at_unix_s());
+}
 
 }  // namespace
 
@@ -18,26 +22,40 @@ SubjectRevoker::SubjectRevoker(Environment& environment, ClusterClient& cluster)
   environment.add_poller(*this);
 }
 
-void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, bool is_restored,
-                                    Callback callback) {
+Result<void> SubjectRevoker::check_limit(const pb::SubjectRevocation& revocation) const {
+  const pb::ClusterMap& map = cluster_.get_map();
+  const bool is_key_record = parse_record(revocation).has_value();
+  const auto is_new = [&](const pb::SubjectRevocation& other) {
+    return is_key_record ? !is_stored(other) : find_subject(other.subject()) == nullptr;
+  };
+  if (!is_new(revocation)) {
+    return {};
+  }
   std::set<std::string_view> new_subjects = {revocation.subject()};
   for (const Pending& pending : pending_) {
-    if (find_stored(pending.revocation.subject()) == nullptr) {
+    if (parse_record(pending.revocation).has_value() == is_key_record &&
+        is_new(pending.revocation)) {
       new_subjects.insert(pending.revocation.subject());
     }
   }
-  const auto is_same_kind = [&](std::string_view subject) {
-    return subject.starts_with(kKeySubjectPrefix) ==
-           revocation.subject().starts_with(kKeySubjectPrefix);
-  };
-  const auto subject_count = std::ranges::count_if(cluster_.get_map().revocations(), is_same_kind,
-                                                   &pb::SubjectRevocation::subject) +
-                             std::ranges::count_if(new_subjects, is_same_kind);
-  if (find_stored(revocation.subject()) == nullptr &&
-      std::cmp_greater(subject_count, kRevocationCountMax)) {
-    callback(make_error(ErrorCode::kLimitExceeded,
-                        "the cluster has the maximum of {} revocations; replace the token key",
-                        kRevocationCountMax));
+  const size_t stored_count =
+      is_key_record ? format_key_records(map.keys()).size() : map.revocations_size();
+  if (stored_count + new_subjects.size() > kRevocationCountMax) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the cluster has the maximum of {} revocations; replace the token key",
+                      kRevocationCountMax);
+  }
+  return {};
+}
+
+void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, bool is_restored,
+                                    Callback callback) {
+  Result<void> checked = check_limit(revocation);
+  if (const std::optional<pb::KeyEntry> record = parse_record(revocation); checked && record) {
+    checked = check_restored_key_record(KeyRegistry(cluster_.get_map().keys()), *record);
+  }
+  if (!checked) {
+    callback(checked);
     return;
   }
   pending_.push_back({std::move(revocation), is_restored, std::move(callback),
@@ -52,7 +70,7 @@ void SubjectRevoker::add_load(pb::NodeReport& report) {
   }
 }
 
-const pb::SubjectRevocation* SubjectRevoker::find_stored(const std::string& subject) const {
+const pb::SubjectRevocation* SubjectRevoker::find_subject(const std::string& subject) const {
   const auto& revocations = cluster_.get_map().revocations();
   const auto stored =
       std::partition_point(revocations.begin(), revocations.end(),
@@ -60,11 +78,17 @@ const pb::SubjectRevocation* SubjectRevoker::find_stored(const std::string& subj
   return stored != revocations.end() && stored->subject() == subject ? &*stored : nullptr;
 }
 
+bool SubjectRevoker::is_stored(const pb::SubjectRevocation& revocation) const {
+  if (const std::optional<pb::KeyEntry> record = parse_record(revocation)) {
+    return KeyRegistry(cluster_.get_map().keys()).includes_entry(*record);
+  }
+  const pb::SubjectRevocation* stored = find_subject(revocation.subject());
+  return stored != nullptr && stored->revoked_at_unix_s() >= revocation.revoked_at_unix_s();
+}
+
 void SubjectRevoker::on_map_changed() {
   for (Pending& pending : pending_) {
-    const pb::SubjectRevocation* stored = find_stored(pending.revocation.subject());
-    if (!pending.map_position && stored != nullptr &&
-        stored->revoked_at_unix_s() >= pending.revocation.revoked_at_unix_s()) {
+    if (!pending.map_position && is_stored(pending.revocation)) {
       pending.map_position.emplace(cluster_.get_map().term(), cluster_.get_map().sequence());
     }
   }

@@ -17,8 +17,7 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
 
   static constexpr Duration kTimeout = 5s;
   /// Stored and pending revocations; one of a further subject fails with kLimitExceeded.
-  /// Deleted keys count separately: the controller adds them to a full list too, and a restore has
-  /// to repeat them all.
+  /// Key records count separately, so that a restore can repeat them beside a full list.
   static constexpr size_t kRevocationCountMax = 4'096;
 
   SubjectRevoker(Environment& environment, ClusterClient& cluster);
@@ -42,7 +41,9 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
   void on_map_changed() override;
   Instant poll() override;
 
-  [[nodiscard]] const pb::SubjectRevocation* find_stored(const std::string& subject) const;
+  [[nodiscard]] const pb::SubjectRevocation* find_subject(const std::string& subject) const;
+  [[nodiscard]] bool is_stored(const pb::SubjectRevocation& revocation) const;
+  [[nodiscard]] Result<void> check_limit(const pb::SubjectRevocation& revocation) const;
   [[nodiscard]] bool is_complete(const Pending& pending) const;
 
   Environment& environment_;

@@ -118,60 +118,76 @@ TEST(Token, NeedsALongKey) {
   EXPECT_NE(generate_token_key(), generate_token_key());
 }
 
-RevocationSet make_key_deletion(uint64_t fingerprint, sys_seconds deleted_at = kNow) {
-  RevocationSet revocations;
-  revocations.add_key_deletion(fingerprint);
-  revocations.revoke_subject(format_key_subject(fingerprint), deleted_at);
-  return revocations;
+/// Enables the token keys of `authority`, and deletes `fingerprint`.
+void delete_key(TokenAuthority& authority, uint64_t fingerprint, sys_seconds deleted_at = kNow) {
+  pb::KeyRegistry registry;
+  for (const uint64_t enabled_key : authority.list_fingerprints(pb::KEY_KIND_TOKEN)) {
+    pb::KeyEntry& entry = *registry.add_entries();
+    entry.set_fingerprint(enabled_key);
+    entry.set_kind(pb::KEY_KIND_TOKEN);
+  }
+  pb::KeyEntry& entry = *registry.add_entries();
+  entry.set_fingerprint(fingerprint);
+  entry.set_deleted_at_unix_s(deleted_at.time_since_epoch().count());
+  authority.set_revocations(RevocationSet(KeyPolicy(KeyRegistry(registry), true, {})));
 }
 
-TEST(Token, GuestLinkEndsWithTheFirstDeletionThatFollowsItsIssueAndIsNotUndone) {
-  constexpr uint64_t kCreatorKeyHash = 0xab;
-  const auto get_time = [](int hour) { return kNow + std::chrono::hours(hour); };
-  RevocationSet revocations;
-  revocations.restrict_keys({1});
-  const auto is_accepted = [&](int issue_hour, int expiry_hour) {
-    return revocations
-        .check_credential({.issued_at = get_time(issue_hour),
-                           .key_hash = 1,
-                           .creator_token = {kCreatorKeyHash, get_time(expiry_hour)}})
-        .has_value();
-  };
-  // A stored subject may lack the time.
-  revocations.revoke_subject("token-key-00000000000000ab", get_time(1));
-  revocations.revoke_subject(format_key_subject(kCreatorKeyHash, get_time(4)), get_time(4));
-  EXPECT_TRUE(is_accepted(0, 1));
-  EXPECT_FALSE(is_accepted(0, 3));
-  EXPECT_TRUE(is_accepted(2, 3));
-  EXPECT_FALSE(is_accepted(2, 5));
-  EXPECT_FALSE(is_accepted(5, 6));
-  revocations.revoke_subject(format_reinstatement_subject(kCreatorKeyHash, get_time(1)),
-                             get_time(1));
-  EXPECT_TRUE(is_accepted(0, 3));
-  revocations.revoke_subject(format_key_subject(kCreatorKeyHash, get_time(1)), get_time(1));
-  EXPECT_TRUE(is_accepted(0, 3));
-}
-
-TEST(Token, DeletedKeyNeitherSignsNorVerifiesUntilAReloadRestoresIt) {
+TEST(Token, DeletedKeyNeitherSignsNorVerifiesAfterAnyReload) {
   const std::string new_key = generate_token_key();
   const std::string both_keys = fmt::format("{}\n{}", kKey, new_key);
   TokenAuthority authority = make_authority(both_keys);
-  const std::string token = sign_claims(kValidClaims);
-  const RevocationSet deletion = make_key_deletion(authority.get_key_fingerprints().front());
-  authority.set_revocations(deletion);
-  EXPECT_FALSE(authority.verify_token(token, kNow));
-  EXPECT_TRUE(make_authority(new_key).verify_token(
-      authority.sign_token({Role::kAdmin, std::nullopt, "ada", kExpiry}).value(), kNow));
-  ASSERT_TRUE(authority.set_keys(both_keys, ""));
-  EXPECT_FALSE(authority.verify_token(token, kNow)) << "an unchanged file restored the key";
-  ASSERT_TRUE(authority.set_keys(new_key, ""));
-  ASSERT_TRUE(authority.set_keys(both_keys, ""));
-  authority.set_revocations(deletion);
-  EXPECT_TRUE(authority.verify_token(token, kNow));
+  const TokenClaims claims{Role::kAdmin, std::nullopt, "ada", kExpiry};
+  delete_key(authority, authority.list_fingerprints(pb::KEY_KIND_TOKEN).front());
+  for (const std::string& file : {both_keys, new_key, both_keys}) {
+    ASSERT_TRUE(authority.set_keys(file, ""));
+    EXPECT_FALSE(authority.verify_token(sign_claims(kValidClaims), kNow));
+    EXPECT_TRUE(make_authority(new_key).verify_token(authority.sign_token(claims).value(), kNow));
+  }
+  ASSERT_TRUE(authority.set_keys(kKey, ""));
+  EXPECT_FALSE(authority.sign_token(claims));
+}
 
-  authority.set_revocations({});
-  authority.set_revocations(deletion);
-  EXPECT_FALSE(authority.verify_token(token, kNow)) << "a confirmation covered a later deletion";
+TEST(Token, OriginIsUnknownOnlyInTheFormsOfReleasesBefore030) {
+  const TokenAuthority authority = make_authority();
+  for (const auto& [fields, expected_origin] : std::vector<std::pair<const char*, UnknownOrigin>>{
+           {R"("sub":"ada")", UnknownOrigin::kIssuer},
+           {R"("grantor":"ada","link":1)", UnknownOrigin::kCreators},
+           {R"("grantor":"demo","link":1)", UnknownOrigin::kCreators},
+           {R"("grantor":"ada","link":1,"link_nonce":2000,"sub":"a")", UnknownOrigin::kCreators},
+           {R"("link":1)", UnknownOrigin::kCreatorsAndTime},
+           {R"("iat":1)", UnknownOrigin::kCreatorsAndTime},
+           {R"("grantor":"ada","link":1,"link_nonce":77)", UnknownOrigin::kNone},
+           {R"("issuer_key":0,"sub":"ada")", UnknownOrigin::kNone}}) {
+    const std::string payload =
+        fmt::format(R"({{"arena":1,"aud":"test","exp":2000,"role":"student",{}}})", fields);
+    const TokenClaims claims = authority.verify_token(sign_claims(payload.c_str()), kNow).value();
+    EXPECT_EQ(claims.unknown_origin, expected_origin) << fields;
+    const std::string renewed_token = authority.sign_token(claims).value();
+    EXPECT_EQ(authority.verify_token(renewed_token, kNow)->unknown_origin, expected_origin)
+        << fields;
+  }
+}
+
+TEST(Token, UnknownOriginEndsWithARevocationThatCouldCoverIt) {
+  const auto is_accepted = [](UnknownOrigin origin, bool deletes_key, sys_seconds time) {
+    TokenAuthority authority = make_authority();
+    RevocationSet revocations;
+    revocations.revoke_subject("other", time);
+    deletes_key ? delete_key(authority, 7, time) : authority.set_revocations(revocations);
+    const Result<std::string> token = authority.sign_token({.arena_id = ArenaId{1},
+                                                            .expires_at = kExpiry,
+                                                            .issued_at = kNow,
+                                                            .unknown_origin = origin});
+    return authority.verify_token(token.value(), kNow).has_value();
+  };
+  for (const bool deletes_key : {false, true}) {
+    EXPECT_TRUE(is_accepted(UnknownOrigin::kNone, deletes_key, kNow));
+    EXPECT_EQ(is_accepted(UnknownOrigin::kIssuer, deletes_key, kNow), !deletes_key);
+    EXPECT_FALSE(is_accepted(UnknownOrigin::kCreators, deletes_key, kNow));
+    EXPECT_TRUE(is_accepted(UnknownOrigin::kCreators, deletes_key, kNow - seconds(1)));
+    EXPECT_EQ(is_accepted(UnknownOrigin::kCreatorsAndTime, deletes_key, kNow - seconds(1)),
+              deletes_key);
+  }
 }
 
 TEST(Token, EndsOnlyIfTheKeyOfItsCreatorWasDeletedBeforeThatTokenExpired) {
@@ -182,9 +198,9 @@ TEST(Token, EndsOnlyIfTheKeyOfItsCreatorWasDeletedBeforeThatTokenExpired) {
           .sign_token(
               {.arena_id = ArenaId{1}, .expires_at = kExpiry, .creator_token = {kCreatorKey, kNow}})
           .value();
-  authority.set_revocations(make_key_deletion(kCreatorKey, kNow));
+  delete_key(authority, kCreatorKey, kNow);
   EXPECT_TRUE(authority.verify_token(token, kNow + seconds(1)));
-  authority.set_revocations(make_key_deletion(kCreatorKey, kNow - seconds(1)));
+  delete_key(authority, kCreatorKey, kNow - seconds(1));
   EXPECT_FALSE(authority.verify_token(token, kNow + seconds(1)));
 }
 
@@ -202,7 +218,7 @@ TEST(Token, KeyWithAByteOrderMarkVerifiesOnAnyLine) {
   }
   EXPECT_FALSE(make_authority(mark + new_key).verify_token(earlier_release_token, kNow));
   const std::string commented_keys = fmt::format("{}\n{}# {}", new_key, mark, kKey);
-  EXPECT_EQ(make_authority(commented_keys).get_key_fingerprints().size(), 1);
+  EXPECT_EQ(make_authority(commented_keys).list_fingerprints(pb::KEY_KIND_TOKEN).size(), 1);
 }
 
 TEST(Token, OpensOnlyItsArena) {

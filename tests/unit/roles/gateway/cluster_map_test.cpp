@@ -25,6 +25,10 @@ TEST_F(ClusterMapApi, ListsWaitForTheControllersConfirmation) {
   }
 }
 
+std::string format_key_subject(uint64_t fingerprint) {
+  return "token-key-" + format_fingerprint(fingerprint);
+}
+
 TEST_F(ClusterMapApi, RevokedSubjectsAndDeletedKeysHaveSeparateLimits) {
   const auto exceeds_limit = [&](const std::string& subject) {
     sequencer.publish_map();

@@ -1,5 +1,7 @@
 #include "gateway_fixture.hpp"
 
+#include "cluster/auth/key_records.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -61,7 +63,11 @@ void ScriptedSequencer::publish_map() {
   map.set_initial_partition_count(initial_partition_count);
   map.set_sequence(++map_sequence_);
   for (const std::string& subject : revoked_subjects) {
-    map.add_revocations()->set_subject(subject);
+    if (const auto record = parse_key_record(subject, 1)) {
+      *map.mutable_keys()->add_entries() = *record;
+    } else {
+      map.add_revocations()->set_subject(subject);
+    }
   }
   for (const pb::NodeDescription& description :
        {cluster_.get_description(),

@@ -74,7 +74,7 @@ TEST_F(HttpApiTest, GatewayListsItselfFirstOnlyWhileItHasFewSessions) {
 }
 
 TEST_F(HttpApiTest, NoTokenIsAcceptedUntilTheRevocationsAreKnown) {
-  authority.require_revocations();
+  authority.require_revocations("the node has no cluster map yet");
   EXPECT_EQ(call_api(admin_token, "GET", "/v1/arenas").get_error_code(), "unavailable");
   authority.set_revocations({});
   EXPECT_EQ(call_api(admin_token, "GET", "/v1/arenas").status, 200);

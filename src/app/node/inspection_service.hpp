@@ -5,17 +5,22 @@
 #include "base/text_file.hpp"
 #include "cluster/auth/token.hpp"
 #include "cluster/cluster_client.hpp"
+#include "cluster/cluster_health.hpp"
 #include "net/peer_network.hpp"
 #include "proto/operator.pb.h"
+#include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
 
-/// Gives `init --add` the cluster id and token keys of a gateway or router, if mutual TLS proves
-/// that it has this node's private key, which is stored beside those keys.
-class SecretService final : private PeerHandler {
+/// Answers the operator channel of a gateway or router, and changes nothing.
+///
+/// `status` gets the node's last map, also while the node accepts no token. `init --add` gets its
+/// cluster id and keys, if mutual TLS proves that it has this node's private key, which is stored
+/// beside those keys.
+class InspectionService final : private PeerHandler {
  public:
-  SecretService(PeerNetwork& network, const ClusterClient& cluster, NodeConfig config,
-                TokenAuthority authority)
+  InspectionService(PeerNetwork& network, const ClusterClient& cluster, NodeConfig config,
+                    TokenAuthority authority)
       : network_(network),
         cluster_(cluster),
         config_(std::move(config)),
@@ -38,13 +43,30 @@ class SecretService final : private PeerHandler {
     }
   }
 
-  void on_peer_message(NodeId node_id, Channel /*channel*/, ByteView /*message*/) override {
+  void on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) override {
+    pb::OperatorRequest request;
     // On a relayed link, only a sequencer vouches for the id.
-    if (config_.cluster.ca_file.empty() || !is_operator_id(node_id) ||
-        network_.is_relayed(node_id)) {
+    if (!is_operator_id(node_id) || network_.is_relayed(node_id) ||
+        !request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+        (!request.requests_status() && config_.cluster.ca_file.empty())) {
       network_.reset_link(node_id);
-      return;
+    } else if (request.requests_status()) {
+      network_.send(node_id, Channel::kOperator, make_status(), Lane::kBulk);
+    } else {
+      network_.send(node_id, Channel::kOperator, make_secrets());
     }
+  }
+
+  [[nodiscard]] pb::GatewayStatus make_status() const {
+    pb::GatewayStatus status;
+    status.set_cluster_json(api::make_cluster_response(cluster_).body);
+    for (std::string& problem : find_cluster_problems(cluster_)) {
+      status.add_problems(std::move(problem));
+    }
+    return status;
+  }
+
+  [[nodiscard]] pb::ClusterSecrets make_secrets() const {
     pb::ClusterSecrets secrets;
     secrets.set_cluster_id(config_.cluster.id);
     for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
@@ -58,10 +80,10 @@ class SecretService final : private PeerHandler {
     if (config_.role == NodeRole::kGateway) {
       secrets.set_token_public_keys(authority_.get_public_keys());
     }
-    if (authority_.check_keys()) {
+    if (authority_.get_revocations()->get_keys().check_readiness()) {
       secrets.set_token_keys(authority_.get_secret_keys());
     }
-    network_.send(node_id, Channel::kOperator, secrets);
+    return secrets;
   }
 
   PeerNetwork& network_;
