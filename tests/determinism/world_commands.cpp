@@ -77,6 +77,12 @@ Command draw_fields(const World& world, Random& random) {
         random.draw_below(2) == 0 ? std::optional(draw_signed(random, to_fixed(4))) : std::nullopt,
         physics::to_force(100)};
   }
+  if (choice < 25 && world.get_engine().get_version() > kNewestFrozenVersion) {
+    const int32_t coordinate_max = choice == 24 ? physics::kCoordinateMax : to_fixed(4);
+    return DragCommand{draw_body_id(world, random),
+                       {draw_signed(random, coordinate_max), draw_signed(random, coordinate_max)},
+                       duration_ticks};
+  }
   if (choice < 45) {
     const int32_t force = physics::to_force(200);
     return ForceCommand{draw_body_id(world, random),

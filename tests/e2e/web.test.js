@@ -144,30 +144,26 @@ test("a student spawns, links, pushes and removes by pointer", async (t) => {
   await page.mouse.up();
 });
 
-test(
-  "a pushed light body settles at the pointer",
-  { todo: "The Push tool assumes a density of 5, because views carry no masses" },
-  async (t) => {
-    const links = await cluster.createArena({
-      bodies: [{ size: [1, 1], position: [0, 0], density: 0.5 }],
-      rover_starts: [{ position: [-4, -4] }],
-    });
-    const [page] = await joinPages(t, [links.student]);
-    await page.mouse.move(...(await toPagePoint(page, { x: 0, y: 0 })));
-    await page.mouse.down();
-    await page.mouse.move(...(await toPagePoint(page, { x: 2, y: 0 })));
-    const errorMax = await page.evaluate(async () => {
-      const { tick } = await arena.waitForTick(180);
-      let error = 0;
-      do {
-        error = Math.max(error, Math.abs(arena.getBody(1).x - 2));
-      } while ((await arena.waitForTick()).tick < tick + 60);
-      return error;
-    });
-    await page.mouse.up();
-    assert.ok(errorMax < 0.2, `errorMax=${errorMax}`);
-  },
-);
+test("a pushed light body settles at the pointer", async (t) => {
+  const links = await cluster.createArena({
+    bodies: [{ size: [1, 1], position: [0, 0], density: 0.5 }],
+    rover_starts: [{ position: [-4, -4] }],
+  });
+  const [page] = await joinPages(t, [links.student]);
+  await page.mouse.move(...(await toPagePoint(page, { x: 0, y: 0 })));
+  await page.mouse.down();
+  await page.mouse.move(...(await toPagePoint(page, { x: 2, y: 0 })));
+  const errorMax = await page.evaluate(async () => {
+    const { tick } = await arena.waitForTick(180);
+    let error = 0;
+    do {
+      error = Math.max(error, Math.abs(arena.getBody(1).x - 2));
+    } while ((await arena.waitForTick()).tick < tick + 60);
+    return error;
+  });
+  await page.mouse.up();
+  assert.ok(errorMax < 0.2, `errorMax=${errorMax}`);
+});
 
 test("a spectator pans and zooms, and has no tools", async (t) => {
   const [page] = await joinPages(t, [cluster.links.spectator]);

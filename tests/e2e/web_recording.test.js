@@ -11,7 +11,7 @@ import {
   waitForStatus,
   waitForText,
 } from "./browser.js";
-import { TIMEOUT_MS, waitUntil } from "./cluster.js";
+import { getRepositoryPath, TIMEOUT_MS, waitUntil } from "./cluster.js";
 
 const fixture = useClusterAndBrowser();
 const getTick = (page) => page.evaluate(() => arena.tickInfo.tick);
@@ -152,33 +152,42 @@ test("plots and CSV follow a rover and a body of the scene through resets", asyn
   assert.deepEqual(await page.evaluate(() => [...window.shownTicks]), [middleTick]);
 });
 
-test(
-  "a fork's CSV follows one of several equal bodies through a reset",
-  { todo: "A fork does not record which of its bodies are the scene's" },
-  async (t) => {
-    const { api, links } = fixture.cluster;
-    const box = { shape: "box", width: 1, height: 1 };
-    const bodies = [-6, -3, 0].map((x) => ({ size: [1, 1], position: [x, 0] }));
-    const source = await fixture.cluster.createArena({ bodies });
-    const teacher = await joinArena(source.teacher, { timeoutMs: TIMEOUT_MS });
-    t.after(() => teacher.close());
-    await teacher.resetWorld();
-    await teacher.removeBody(4);
-    await teacher.spawnBody({ ...box, x: 5, y: 5 });
-    const link = `${links.dashboard}&arena=${(await api.forkArena(source.id)).id}`;
-    const forkTeacher = await joinArena(link, { timeoutMs: TIMEOUT_MS });
-    t.after(() => forkTeacher.close());
-    await forkTeacher.waitForTick(70);
-    await forkTeacher.resetWorld();
-    const page = await openBlankPage(t);
-    await page.goto(`${link}&replay=5`);
-    await page.waitForFunction(() => window.replay?.tick === 5);
-    await clickWorld(page, { x: -3, y: 0 });
-    const csv = await readFile(await downloadWithButton(page, "CSV"), "utf8");
-    const rows = csv.trim().split("\r\n").slice(1);
-    assert.deepEqual([...new Set(rows.map((row) => row.split(",")[3]))], ["-3"]);
-  },
-);
+test("a fork's CSV follows one of several equal bodies through a reset", async (t) => {
+  const { api, links } = fixture.cluster;
+  const box = { shape: "box", width: 1, height: 1 };
+  const bodies = [-6, -3, 0].map((x) => ({ size: [1, 1], position: [x, 0] }));
+  const source = await fixture.cluster.createArena({ bodies });
+  const teacher = await joinArena(source.teacher, { timeoutMs: TIMEOUT_MS });
+  t.after(() => teacher.close());
+  await teacher.resetWorld();
+  await teacher.removeBody(4);
+  await teacher.spawnBody({ ...box, x: 5, y: 5 });
+  const link = `${links.dashboard}&arena=${(await api.forkArena(source.id)).id}`;
+  const forkTeacher = await joinArena(link, { timeoutMs: TIMEOUT_MS });
+  t.after(() => forkTeacher.close());
+  await forkTeacher.waitForTick(70);
+  await forkTeacher.resetWorld();
+  const page = await openBlankPage(t);
+  await page.goto(`${link}&replay=5`);
+  await page.waitForFunction(() => window.replay?.tick === 5);
+  await clickWorld(page, { x: -3, y: 0 });
+  const csv = await readFile(await downloadWithButton(page, "CSV"), "utf8");
+  const rows = csv.trim().split("\r\n").slice(1);
+  assert.deepEqual([...new Set(rows.map((row) => row.split(",")[3]))], ["-3"]);
+});
+
+test("a plot ends at a reset if an older fork did not record the scene's bodies", async (t) => {
+  const { api, links } = fixture.cluster;
+  const file = await readFile(getRepositoryPath("tests/e2e/engine2_fork.experiment"));
+  const { arenaId } = await api.importExperiment(file);
+  const page = await openBlankPage(t);
+  await page.goto(`${links.dashboard}&arena=${arenaId}&experiment=1&replay=10`);
+  await page.waitForFunction(() => window.replay?.tick === 10);
+  await clickWorld(page, { x: -3, y: 0 });
+  await waitForText(page, "does not say which body it is");
+  const csv = await readFile(await downloadWithButton(page, "CSV"), "utf8");
+  assert.match(csv.trim().split("\r\n").at(-1), /^69,[\d.]+,5,-3,/);
+});
 
 test("shortcuts work on the focused slider, and long axis labels are drawn whole", async (t) => {
   const scene = {

@@ -41,9 +41,11 @@ function measureAxisWidth({ ctx: context, axes }: uPlot, labels: string[] | null
 }
 
 /** Names the resets within the `rows` of one body, and the part of `range` that they cover. */
-function describeRows(rows: Measurement[], range: TickRange): string {
+function describeRows(rows: Measurement[], range: TickRange, hasUnknownId: boolean): string {
+  const unknownNote =
+    "This recording of an older release does not say which body it is across the reset.";
   if (rows.length === 0) {
-    return "This body does not exist in these ticks.";
+    return hasUnknownId ? unknownNote : "This body does not exist in these ticks.";
   }
   const resetTimes = rows
     .filter((row, index) => index > 0 && row.bodyId !== rows[index - 1].bodyId)
@@ -52,8 +54,10 @@ function describeRows(rows: Measurement[], range: TickRange): string {
   return [
     resetTimes.length > 0 && `Reset at ${formatNames(resetTimes)}.`,
     (firstTick > range.firstTick || lastTick < range.lastTick) &&
-      `This body exists only from tick ${firstTick} to ${lastTick}.`,
-    lastTick < range.lastTick && "Then it was removed, or the world was reset.",
+      `This body ${hasUnknownId ? "is shown" : "exists"} only from tick ${firstTick} to ${lastTick}.`,
+    hasUnknownId
+      ? unknownNote
+      : lastTick < range.lastTick && "Then it was removed, or the world was reset.",
   ]
     .filter(Boolean)
     .join(" ");
@@ -205,11 +209,12 @@ export class MeasurementPanel implements GestureHandler {
     setText("measurement-title", `${this.getBodyLabel(bodyId)}: measuring`);
     try {
       const range = this.getRange();
-      const rows = await this.measureBody(bodyId, range, signal);
+      let hasUnknownId = false;
+      const rows = await this.measureBody(bodyId, range, signal, () => (hasUnknownId = true));
       signal.throwIfAborted();
       this.drawRows(rows);
       this.plottedIds = [...new Set(rows.map((row) => row.bodyId))];
-      setText("range-note", describeRows(rows, range));
+      setText("range-note", describeRows(rows, range, hasUnknownId));
     } catch (error) {
       if (signal.aborted) {
         return;
@@ -224,6 +229,7 @@ export class MeasurementPanel implements GestureHandler {
     bodyId: number,
     range: TickRange,
     signal: AbortSignal,
+    onUnknownId: () => void,
   ): Promise<Measurement[]> {
     let drawTime = -Infinity;
     const onProgress = (tick: number, rows: readonly Measurement[]) => {
@@ -236,12 +242,17 @@ export class MeasurementPanel implements GestureHandler {
         this.drawRows(rows.filter((row) => row.bodyId === bodyId));
       }
     };
-    return measureAcrossResets(this.replay, this.getSelection(bodyId), range, (id, idRange) =>
-      this.cache.measure([id], {
-        ...idRange,
-        signal,
-        ...(id === bodyId && { onProgress, prefetchIds: this.bodyIds }),
-      }),
+    return measureAcrossResets(
+      this.replay,
+      this.getSelection(bodyId),
+      range,
+      (id, idRange) =>
+        this.cache.measure([id], {
+          ...idRange,
+          signal,
+          ...(id === bodyId && { onProgress, prefetchIds: this.bodyIds }),
+        }),
+      onUnknownId,
     );
   }
 

@@ -1,4 +1,4 @@
-import { type Arena, type Body, type JointKind, TICKS_PER_SECOND, type Vector } from "tickarena";
+import { type Arena, type Body, type JointKind, type Vector } from "tickarena";
 import type { GestureHandler } from "./camera_controls";
 import { addShortcutListener, getElement, setText, showToast } from "./dom";
 import {
@@ -26,14 +26,10 @@ const CRATE_SIZE_M = 0.7;
 const BALL_RADIUS_M = 0.35;
 const MOTOR_JOINT = { kind: "revolute", motorSpeed: 1, motorForceMax: 200 } as const;
 const JOINT_PICK_RADIUS_PX = 6;
+const COORDINATE_MAX_M = 500;
 const PUSH_INTERVAL_MS = 80;
-/** A damped spring toward the pointer, soft enough to be stable with a delay of 150 ms. */
-const PUSH_STIFFNESS_PER_S2 = 10;
-const PUSH_DAMPING_PER_S = 4;
-const PUSH_ACCELERATION_MAX = 50;
-const PUSH_FORCE_MAX_N = 20_000;
-/** Views carry no masses, so a push assumes the default density. */
-const ASSUMED_DENSITY = 5;
+/** Bridges a delayed command, and drops the body soon after the connection is lost. */
+const PUSH_DURATION_TICKS = 30;
 
 /** Pushes, spawns, links and removes by pointer. */
 export class PointerTools implements GestureHandler {
@@ -42,6 +38,7 @@ export class PointerTools implements GestureHandler {
   /** The body that is being pushed, or the first body of a link with its anchor. */
   private selection?: { bodyId: number; anchor: Vector };
   private pushTimer?: ReturnType<typeof setInterval>;
+  private draggedBodyId?: number;
 
   constructor(
     private readonly arena: Arena,
@@ -72,8 +69,8 @@ export class PointerTools implements GestureHandler {
   beginGesture(point: Vector): boolean {
     this.pointer = point;
     const body = this.findBody(point);
-    if (this.tool === "push" && body && body.kind !== "static") {
-      this.startPush(body);
+    if (this.tool === "push" && body && body.kind !== "static" && body.kind !== "kinematic") {
+      this.startPush(body.id);
       return true;
     }
     if (this.tool === "link") {
@@ -126,7 +123,11 @@ export class PointerTools implements GestureHandler {
 
   private clearSelection(): void {
     clearInterval(this.pushTimer);
-    this.selection = undefined;
+    if (this.draggedBodyId !== undefined) {
+      // A zero force releases the body. If it fails, the drag expires.
+      void this.arena.applyForce({ bodyId: this.draggedBodyId });
+    }
+    this.selection = this.draggedBodyId = undefined;
   }
 
   private findBody(point: Vector): Body | undefined {
@@ -134,29 +135,18 @@ export class PointerTools implements GestureHandler {
     return hit && this.arena.getBody(hit.bodyId);
   }
 
-  private startPush(initialBody: Body): void {
-    this.selection = { bodyId: initialBody.id, anchor: { x: 0, y: 0 } };
-    let previous = { body: initialBody, tick: this.arena.tickInfo.tick };
+  private startPush(bodyId: number): void {
+    this.clearSelection();
+    this.selection = { bodyId, anchor: { x: 0, y: 0 } };
     this.pushTimer = setInterval(() => {
-      const body = this.arena.getBody(initialBody.id);
-      const gravity = this.arena.getProperties()?.gravity;
-      if (!body || !gravity) {
+      if (!this.arena.getBody(bodyId)) {
         return this.clearSelection();
       }
-      const { tick } = this.arena.tickInfo;
-      const elapsedSeconds = Math.max(1, tick - previous.tick) / TICKS_PER_SECOND;
-      const [x, y] = (["x", "y"] as const).map(
-        (axis) =>
-          PUSH_STIFFNESS_PER_S2 * (this.pointer[axis] - body[axis]) -
-          (PUSH_DAMPING_PER_S * (body[axis] - previous.body[axis])) / elapsedSeconds -
-          gravity[axis],
+      const [x, y] = [this.pointer.x, this.pointer.y].map((value) =>
+        Math.max(-COORDINATE_MAX_M, Math.min(value, COORDINATE_MAX_M)),
       );
-      previous = { body, tick };
-      const mass = ASSUMED_DENSITY * body.width * body.height;
-      const forceMax = Math.min(PUSH_FORCE_MAX_N, mass * PUSH_ACCELERATION_MAX);
-      const factor = Math.min(mass, forceMax / Math.hypot(x, y));
-      const force = { bodyId: body.id, x: x * factor, y: y * factor, durationTicks: 8 };
-      reportOutcome(this.arena.applyForce(force));
+      this.draggedBodyId = bodyId;
+      reportOutcome(this.arena.dragBody({ bodyId, x, y, durationTicks: PUSH_DURATION_TICKS }));
     }, PUSH_INTERVAL_MS);
   }
 

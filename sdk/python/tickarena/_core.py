@@ -38,6 +38,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "get_state_hash": (c_size_t, [c_uint32]),
     "get_simulated_time": (c_double, [c_uint32]),
     "get_body_name": (c_size_t, [c_uint32, c_double]),
+    "get_scene_bodies": (c_size_t, [c_uint32]),
     "format_csv_header": (c_size_t, []),
     "format_csv_row": (c_size_t, [c_char_p, c_size_t] * 3),
     "measure_body": (c_size_t, [c_uint32, c_double]),

@@ -147,6 +147,16 @@ class Participant(WorldView, Generic[_Outcome]):
         """Holds a force in the world's frame, and `torque`, on the rover or on `body_id`."""
         return self._send_command("force", x=x, y=y, duration_ticks=duration_ticks, **fields)
 
+    def drag_body(
+        self,
+        x: float,
+        y: float,
+        duration_ticks: int = _DEFAULT_DURATION_TICKS,
+        **fields: object,
+    ) -> _Outcome:
+        """Steers the rover or `body_id` to a point, whatever its mass. A zero force releases it."""
+        return self._send_command("drag", x=x, y=y, duration_ticks=duration_ticks, **fields)
+
     def spawn_body(self, shape: Shape, x: float, y: float, **fields: object) -> _Outcome:
         """A circle needs `radius`, a box `width` and `height`, and a polygon `vertices`.
 

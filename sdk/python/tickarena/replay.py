@@ -1,10 +1,12 @@
 """Re-runs a history locally, with the same stepper as on the servers."""
 
 import codecs
+import math
 import time
 from array import array
 from collections.abc import Iterable, Sequence
 from os import PathLike
+from typing import Any
 
 from ._core import Core
 from ._http import parse_link, retry_transfer, send_request
@@ -65,6 +67,16 @@ class Replay(WorldView):
         """Returns the body's name in the scene, or an empty string."""
         return self._read_body_name(_VIEW_CURSOR, body_id)
 
+    def get_scene_body_ids(self) -> range | None:
+        """Returns the ids of the scene's bodies at `tick`, in the scene's order, with removed ones.
+
+        A reset changes them. None if a history from before engine version 4 leaves them unknown.
+        """
+        if not (values := self._run_query("get_scene_bodies", _VIEW_CURSOR)):
+            return None
+        first_id, count = map(int, values)
+        return range(first_id, first_id + count)
+
     def seek(self, tick: int) -> None:
         """After an exception the view may have moved, and `self.tick` names its tick."""
         self._check_tick("tick", tick, self.first_tick)
@@ -106,9 +118,13 @@ class Replay(WorldView):
         return rows
 
     def _read_measurement(self, body_id: int, values: Sequence[float]) -> Measurement:
-        types = Measurement.__annotations__
+        types = {**Measurement.__annotations__, "is_paused": bool}
+        fields: dict[str, Any] = {
+            name: None if math.isnan(value) else types[name](value)
+            for name, value in zip(_MEASUREMENT_FIELDS, values)
+        }
         return Measurement(
-            **{name: types[name](value) for name, value in zip(_MEASUREMENT_FIELDS, values)},
+            **fields,
             body_name=self._read_body_name(_MEASUREMENT_CURSOR, body_id),
             experiment_name=self.experiment.name if self.experiment else "",
         )
@@ -176,7 +192,8 @@ def write_csv(output_file: str | PathLike[str], rows: Iterable[Measurement]) -> 
     core = Core("create_replay")
     content = bytearray(core.call_for_bytes("format_csv_header"))
     for row in rows:
-        values = array("d", [getattr(row, name) for name in _MEASUREMENT_FIELDS]).tobytes()
+        fields = (getattr(row, name) for name in _MEASUREMENT_FIELDS)
+        values = array("d", [math.nan if field is None else field for field in fields]).tobytes()
         body_name, experiment_name = row.body_name.encode(), row.experiment_name.encode()
         names = body_name, len(body_name), experiment_name, len(experiment_name)
         content += core.call_for_bytes("format_csv_row", values, len(values), *names)

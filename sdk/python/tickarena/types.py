@@ -112,7 +112,8 @@ class SensorReading(NamedTuple):
 class Measurement(NamedTuple):
     """The exact state of a body after `tick`. `potential_energy` is relative to the origin.
 
-    `time` is simulated time, which does not advance in the ticks that have `is_paused`.
+    `time` is simulated time, which does not advance in the ticks that have `is_paused`. That is
+    None, for unknown, in a paused starting state of engine version 1 or 2.
     """
 
     tick: int
@@ -128,7 +129,7 @@ class Measurement(NamedTuple):
     time: float
     mass: float
     owner_id: int
-    is_paused: bool
+    is_paused: bool | None
     body_name: str
     experiment_name: str
 

@@ -246,6 +246,11 @@ export class Arena extends WorldView {
     return this.sendCommand("force", options, { durationTicks: DEFAULT_DURATION_TICKS });
   }
 
+  /** Steers a body to a point, whatever its mass. A zero force releases it. */
+  dragBody(options: types.DragOptions) {
+    return this.sendCommand("drag", options, { durationTicks: DEFAULT_DURATION_TICKS });
+  }
+
   spawnBody(options: types.SpawnOptions) {
     return this.sendCommand("spawn", options);
   }

@@ -9,6 +9,7 @@ const SHAPE_FIELDS = new Map<unknown, string[]>([
 const OPTION_FIELDS: Partial<Record<string, string[]>> = {
   drive: [...HOLD_FIELDS, "left", "right"],
   force: [...HOLD_FIELDS, "x", "y", "torque"],
+  drag: [...HOLD_FIELDS, "x", "y"],
   spawn: [
     "shape",
     "kind",

@@ -16,8 +16,8 @@ export interface Measurement {
   tick: number;
   /** Simulated seconds, which do not advance while the world is paused. */
   time: number;
-  /** The world did not step in this tick. */
-  isPaused: boolean;
+  /** The world did not step in this tick. Unknown in a paused start of engine version 1 or 2. */
+  isPaused: boolean | undefined;
   bodyId: number;
   /** The body's name in the scene, or empty. */
   bodyName: string;
@@ -92,6 +92,17 @@ export class Replay extends WorldView {
     return this.wasm.callForText("get_body_name", this.handle, Cursor.view, convertBodyId(bodyId));
   }
 
+  /**
+   * Returns the ids of the scene's bodies at `tick`, in the scene's order and with removed ones. A
+   * reset changes them. Undefined if a history from before engine version 4 does not determine them.
+   */
+  getSceneBodyIds(): number[] | undefined {
+    const range = this.runQuery("get_scene_bodies", Cursor.view);
+    return range.length > 0
+      ? Array.from({ length: range[1] }, (_, index) => range[0] + index)
+      : undefined;
+  }
+
   /** Moves the view toward `tick` for at most about `timeoutMs`, and returns whether it arrived. */
   seek(tick: number, timeoutMs = Infinity): boolean {
     this.checkTick("tick", tick);
@@ -155,7 +166,7 @@ export class Replay extends WorldView {
     MEASUREMENT_FIELDS.forEach((field, index) => (values[field] = numbers[index]));
     return {
       ...values,
-      isPaused: values.isPaused !== 0,
+      isPaused: Number.isNaN(values.isPaused) ? undefined : values.isPaused !== 0,
       bodyName: this.wasm.callForText("get_body_name", this.handle, Cursor.measurement, bodyId),
       experimentName: this.experiment?.name ?? "",
     };

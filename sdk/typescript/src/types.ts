@@ -131,6 +131,9 @@ export interface ForceOptions extends HoldOptions {
   torque?: number;
 }
 
+/** `x` and `y` are the target of the body's center. */
+export type DragOptions = HoldOptions & Vector;
+
 export interface DriveOptions extends HoldOptions {
   /** Wheel speeds in m/s, from -10 to 10. */
   left: number;

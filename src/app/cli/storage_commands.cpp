@@ -29,7 +29,7 @@ constexpr size_t kCheckpointFileBytesMax = size_t{64} << 20;
 constexpr auto kCommandNames = std::to_array<std::string_view>(
     {"claim_rover", "force", "drive", "spawn", "joint", "remove_body", "remove_joint", "set_paused",
      "single_step", "reset", "set_spawn_locked", "remove_participant", "set_permissions",
-     "fitted_joint", "return_rover", "set_motor", "change_permissions"});
+     "fitted_joint", "return_rover", "set_motor", "change_permissions", "drag"});
 static_assert(kCommandNames.size() == std::variant_size_v<world::Command>);
 
 ProgressObserver make_observer(const ProgressLine& progress) {

@@ -160,6 +160,17 @@ world::Command read_drive(FieldReader& reader) {
   return command;
 }
 
+world::Command read_drag(FieldReader& reader) {
+  if (!reader.has_field("x") || !reader.has_field("y")) {
+    reader.record_error("a drag needs the x and y of its target");
+  }
+  world::DragCommand command;
+  reader.read_integer("body_id", command.body_id.value);
+  reader.read_vector("", command.target);
+  reader.read_integer("duration_ticks", command.duration_ticks);
+  return command;
+}
+
 physics::Shape read_shape(FieldReader& reader) {
   physics::Shape shape;
   reader.read_choice("shape", {"circle", "box", "polygon"}, shape.type);
@@ -259,6 +270,9 @@ world::Command read_command(std::string_view name, FieldReader& reader) {
   }
   if (name == "drive") {
     return read_drive(reader);
+  }
+  if (name == "drag") {
+    return read_drag(reader);
   }
   if (name == "spawn") {
     return read_spawn(reader);

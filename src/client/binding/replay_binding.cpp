@@ -70,6 +70,14 @@ size_t tickarena_get_body_name(TickarenaHandle* replay, uint32_t cursor, double 
             : 0;
 }
 
+size_t tickarena_get_scene_bodies(TickarenaHandle* replay, uint32_t cursor) {
+  return replay->output_numbers([&](Numbers& output) {
+    if (const auto range = get_replay(replay).get_world(cursor).find_scene_bodies()) {
+      output = {static_cast<double>(range->first_id.value), static_cast<double>(range->count)};
+    }
+  });
+}
+
 size_t tickarena_format_csv_header(TickarenaHandle* handle) {
   return handle->output_text(world::format_csv_header());
 }

@@ -30,6 +30,8 @@ TICKARENA_EXPORT size_t tickarena_measure_body(TickarenaHandle* replay, uint32_t
 /// Outputs the name that the scene gives a body at `cursor`.
 TICKARENA_EXPORT size_t tickarena_get_body_name(TickarenaHandle* replay, uint32_t cursor,
                                                 double body_id);
+/// Outputs the first id and the count of World::find_scene_bodies() at `cursor`, or nothing.
+TICKARENA_EXPORT size_t tickarena_get_scene_bodies(TickarenaHandle* replay, uint32_t cursor);
 
 /// Each outputs one line, and needs no page. `values` holds the `size` bytes of a measurement.
 TICKARENA_EXPORT size_t tickarena_format_csv_header(TickarenaHandle* handle);

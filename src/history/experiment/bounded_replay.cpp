@@ -12,11 +12,14 @@ constexpr uint64_t kSliceWork = 32'768;
 /// A tick in which no body moves still hashes the world's tables and steers its motors.
 constexpr uint64_t kSliceWorkPerTick = 128;
 
-/// Returns the share of kSliceWork for `command`. All but forces and drives may search the world,
+/// Returns the share of kSliceWork for `command`. All but held commands may search the world,
 /// which takes up to 2 ms in a crowd.
 uint64_t estimate_command_work(const pb::LoggedCommand& command) {
   const auto type = ByteReader(command.data()).read<uint8_t>();
-  return type == world::ForceCommand::kType || type == world::DriveCommand::kType ? 4 : 1024;
+  return type == world::ForceCommand::kType || type == world::DriveCommand::kType ||
+                 type == world::DragCommand::kType
+             ? 4
+             : 1024;
 }
 
 }  // namespace

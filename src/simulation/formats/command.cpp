@@ -23,6 +23,10 @@ std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
                           .left_speed = reader.read<physics::Fixed>(),
                           .right_speed = reader.read<physics::Fixed>(),
                           .duration_ticks = reader.read<uint8_t>()};
+    case DragCommand::kType:
+      return DragCommand{.body_id = {reader.read<uint32_t>()},
+                         .target = read_vector(reader),
+                         .duration_ticks = reader.read<uint8_t>()};
     case SpawnCommand::kType:
       return SpawnCommand{physics::read_body(reader)};
     case JointCommand::kType:
@@ -78,6 +82,11 @@ void write_fields(const Command& command, ByteWriter& writer) {
             writer.write(drive.left_speed);
             writer.write(drive.right_speed);
             writer.write(drive.duration_ticks);
+          },
+          [&](const DragCommand& drag) {
+            writer.write(drag.body_id.value);
+            write_vector(writer, drag.target);
+            writer.write(drag.duration_ticks);
           },
           [&](const SpawnCommand& spawn) { physics::write_body(writer, spawn.body); },
           [&](const JointCommand& joint) { physics::write_joint(writer, joint.joint); },
@@ -159,6 +168,10 @@ Result<void> validate_fields(const Command& command) {
           [](const DriveCommand& drive) -> Result<void> {
             TICKARENA_RETURN_IF_ERROR(physics::validate_drive(drive.left_speed, drive.right_speed));
             return validate_duration(drive.duration_ticks);
+          },
+          [](const DragCommand& drag) -> Result<void> {
+            TICKARENA_RETURN_IF_ERROR(physics::validate_point(drag.target));
+            return validate_duration(drag.duration_ticks);
           },
           [](const SpawnCommand& spawn) { return physics::validate_body(spawn.body); },
           [](const JointCommand& joint) { return physics::validate_joint(joint.joint); },

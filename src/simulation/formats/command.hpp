@@ -42,7 +42,7 @@ struct ClaimRoverCommand {
 };
 
 /// Holds a force at the center of mass and a torque, starting with this tick's step. Replaces the
-/// sender's earlier force on the same body.
+/// sender's earlier force or drag on the same body.
 struct ForceCommand {
   static constexpr uint8_t kType = 2;
   BodyId body_id = kOwnRover;
@@ -142,6 +142,18 @@ struct SetMotorCommand {
   bool operator==(const SetMotorCommand&) const = default;
 };
 
+/// Steers the center of a dynamic body to `target` with a force in proportion to its mass. Replaces
+/// the sender's earlier force or drag on the same body.
+struct DragCommand {
+  static constexpr uint8_t kType = 11;
+  BodyId body_id = kOwnRover;
+  physics::Vector2 target;
+  /// From 1 to kHoldTicksMax.
+  uint8_t duration_ticks = 1;
+
+  bool operator==(const DragCommand&) const = default;
+};
+
 // The commands below need the teacher role.
 
 /// While the world is paused, ticks continue and commands apply, but nothing moves.
@@ -210,11 +222,12 @@ struct ChangePermissionsCommand {
   bool operator==(const ChangePermissionsCommand&) const = default;
 };
 
-using Command = std::variant<ClaimRoverCommand, ForceCommand, DriveCommand, SpawnCommand,
-                             JointCommand, RemoveBodyCommand, RemoveJointCommand, SetPausedCommand,
-                             SingleStepCommand, ResetCommand, SetSpawnLockedCommand,
-                             RemoveParticipantCommand, SetPermissionsCommand, FittedJointCommand,
-                             ReturnRoverCommand, SetMotorCommand, ChangePermissionsCommand>;
+using Command =
+    std::variant<ClaimRoverCommand, ForceCommand, DriveCommand, SpawnCommand, JointCommand,
+                 RemoveBodyCommand, RemoveJointCommand, SetPausedCommand, SingleStepCommand,
+                 ResetCommand, SetSpawnLockedCommand, RemoveParticipantCommand,
+                 SetPermissionsCommand, FittedJointCommand, ReturnRoverCommand, SetMotorCommand,
+                 ChangePermissionsCommand, DragCommand>;
 
 /// The result of applying a saved command. A command that fails changes nothing. The values and
 /// their names are part of the client protocol: append only.

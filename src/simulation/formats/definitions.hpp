@@ -121,6 +121,7 @@ struct JointDefinition {
 /// `has_spring_fields` states that `frequency` or `damping_ratio` was given, whatever its value.
 [[nodiscard]] Result<void> validate_joint_fields(const JointDefinition& definition,
                                                  bool has_spring_fields = false);
+[[nodiscard]] Result<void> validate_point(Vector2 position);
 [[nodiscard]] Result<void> validate_force(Vector2 force, Force torque);
 [[nodiscard]] Result<void> validate_drive(Fixed left_speed, Fixed right_speed);
 [[nodiscard]] Result<void> validate_velocity(Vector2 velocity, Fixed angular_velocity);

@@ -110,7 +110,7 @@ Result<void> validate_body(const BodyDefinition& definition) {
   const bool is_static = definition.type == BodyType::kStatic;
   TICKARENA_RETURN_IF_ERROR(
       validate_shape(definition.shape, is_static ? kStaticHalfExtentMax : kMovingHalfExtentMax));
-  TICKARENA_RETURN_IF_ERROR(check_components("position_m", definition.position, kCoordinateMax));
+  TICKARENA_RETURN_IF_ERROR(validate_point(definition.position));
   TICKARENA_RETURN_IF_ERROR(
       check_components("velocity_m_s", definition.velocity, is_static ? 0 : kSpeedMax));
   TICKARENA_RETURN_IF_ERROR(check_magnitude("angular_velocity_rad_s", definition.angular_velocity,
@@ -204,6 +204,10 @@ Result<void> validate_joint_fields(const JointDefinition& definition, bool has_s
     }
   }
   return {};
+}
+
+Result<void> validate_point(Vector2 position) {
+  return check_components("position_m", position, kCoordinateMax);
 }
 
 Result<void> validate_force(Vector2 force, Force torque) {

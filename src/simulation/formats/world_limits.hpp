@@ -16,13 +16,16 @@ inline constexpr uint32_t kRoverCountMax = 1000;
 static_assert(kDynamicBodyCountMax + kNonDynamicBodyCountMax + kRoverCountMax <=
               physics::kBodyCountMax);
 
-/// Duration of a force or drive command.
+/// Duration of a force, drive or drag command.
 inline constexpr uint8_t kHoldTicksMax = 120;
-/// Forces and drives held at once in one arena; a further one fails with kArenaFull.
+/// Forces, drives and drags held at once in one arena; a further one fails with kArenaFull.
 inline constexpr uint32_t kHoldCountMax = 8192;
-/// Bodies on which one participant holds a force or drive at once; a further one fails with
+/// Bodies on which one participant holds a force, drive or drag at once; a further one fails with
 /// kQuotaExceeded.
 inline constexpr uint32_t kHoldsPerParticipantMax = 16;
+/// What a drag gives its body, besides carrying its weight.
+inline constexpr physics::Fixed kDragSpeedMax = physics::to_fixed(20);
+inline constexpr physics::Fixed kDragAccelerationMax = physics::to_fixed(50);
 /// Radius, half extent or vertex coordinate of a body that a student spawns.
 inline constexpr physics::Fixed kStudentHalfExtentMax = physics::to_fixed(2);
 /// Every participant of an arena has an id up to this one, and can be blocked.

@@ -4,21 +4,13 @@
 #include "base/hash.hpp"
 #include "simulation/world/command_executor.hpp"
 #include "simulation/world/current_world.hpp"
+#include "simulation/world/held_commands.hpp"
 #include "simulation/world/population.hpp"
 
 namespace tickarena::world {
 namespace {
 
 constexpr ByteView kCheckpointMagic = "TACP";
-
-bool is_valid_hold(const HoldKey& key, const Hold& hold) {
-  const bool has_valid_values =
-      key.kind == HoldKind::kForce
-          ? physics::validate_force(hold.vector, hold.torque).has_value()
-          : key.kind == HoldKind::kDrive && physics::validate_drive(hold.vector.x, hold.vector.y);
-  return has_valid_values && hold.remaining_step_count >= 1 &&
-         hold.remaining_step_count <= kHoldTicksMax;
-}
 
 /// Checks the invariants on which the command rules rely.
 Result<void> validate_references(const WorldState& state) {
@@ -42,12 +34,12 @@ Result<void> validate_references(const WorldState& state) {
     }
   }
   for (const auto& [body_id, start] : state.rover_starts.get_entries()) {
-    if (!validate_rectangle("rover_start", {start.position, start.position})) {
+    if (!validate_rectangle("rover_start", {start.pose.position, start.pose.position})) {
       return make_error(ErrorCode::kCorruptData, "the start of body={} is invalid", body_id);
     }
   }
   for (const auto& [key, hold] : state.holds.get_entries()) {
-    if (!state.engine.find_body(key.body_id) || !is_valid_hold(key, hold)) {
+    if (!state.engine.find_body(key.body_id) || !is_valid_hold(key.kind, hold)) {
       return make_error(ErrorCode::kCorruptData, "the held command on body={} is invalid",
                         key.body_id);
     }

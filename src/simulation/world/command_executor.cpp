@@ -86,7 +86,12 @@ CommandExecutor::Outcome CommandExecutor::apply(const ClaimRoverCommand& /*comma
   if (state_.ownership.rovers.get_size() >= kRoverCountMax) {
     return unexpected(kArenaFull);
   }
-  return add_rover(sender_);
+  const Result<BodyId> body_id = create_rover(sender_, state_);
+  if (!body_id) {
+    return unexpected(convert_engine_error(body_id.error()));
+  }
+  events_.added_bodies.push_back(*body_id);
+  return body_id->value;
 }
 
 CommandExecutor::Outcome CommandExecutor::apply(const ForceCommand& command) {
@@ -94,6 +99,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const ForceCommand& command) {
     const HoldKey key{sender_, body_id, HoldKind::kForce};
     if (command.force == physics::Vector2{} && command.torque == 0) {
       state_.holds.erase(key);
+      state_.holds.erase({sender_, body_id, HoldKind::kDrag});
       return 0;
     }
     return set_hold(key, {command.force, command.torque, command.duration_ticks});
@@ -107,6 +113,16 @@ CommandExecutor::Outcome CommandExecutor::apply(const DriveCommand& command) {
     }
     return set_hold({sender_, body_id, HoldKind::kDrive},
                     {{command.left_speed, command.right_speed}, 0, command.duration_ticks});
+  });
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const DragCommand& command) {
+  return resolve_movable_body(command.body_id).and_then([&](BodyId body_id) -> Outcome {
+    if (state_.engine.get_mass(*state_.engine.find_body(body_id)) == 0) {
+      return unexpected(kInvalid);
+    }
+    return set_hold({sender_, body_id, HoldKind::kDrag},
+                    {command.target, 0, command.duration_ticks});
   });
 }
 
@@ -285,35 +301,28 @@ CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/)
     return unexpected(kInvalid);
   }
   WorldState previous_state = state_;
-  const size_t added_body_count = events_.added_bodies.size();
-  if (!restore_scene(*scene)) {
+  if (!restore_scene(*scene, previous_state)) {
     state_ = std::move(previous_state);
-    events_.added_bodies.resize(added_body_count);
     return unexpected(kArenaFull);
   }
   events_.is_reset = true;
   return 0;
 }
 
-bool CommandExecutor::restore_scene(const Scene& scene) {
+bool CommandExecutor::restore_scene(const Scene& scene, const WorldState& previous_state) {
   physics::Engine& engine = state_.engine;
   for (physics::BodyIndex index = engine.get_body_index_limit(); index-- > 0;) {
     if (index < engine.get_body_index_limit() && engine.get_body_id(index).value != 0) {
       engine.remove_body(index);
     }
   }
-  const Ownership previous = std::exchange(state_.ownership, {});
-  state_.ownership.blocked_participants = previous.blocked_participants;
+  state_.ownership = {.blocked_participants = previous_state.ownership.blocked_participants};
   state_.holds = {};
   state_.motor_targets = {};
   state_.rover_starts = {};
   state_.counters = {.next_reset_tick = {state_.tick.value + kResetIntervalTicks}};
   // The scene fitted an empty engine before, so this fails only once the ids are exhausted.
-  bool is_complete = populate_scene(scene, state_).has_value();
-  for (const auto& [owner, rover_id] : previous.rovers.get_entries()) {
-    is_complete = add_rover(owner).has_value() && is_complete;
-  }
-  return is_complete;
+  return populate_scene(scene, state_) && restore_rovers(previous_state, state_);
 }
 
 CommandExecutor::Outcome CommandExecutor::apply(const SetSpawnLockedCommand& command) {
@@ -416,6 +425,12 @@ CommandStatus CommandExecutor::check_creation(const FlatMap<Id, ParticipantId>& 
 }
 
 CommandExecutor::Outcome CommandExecutor::set_hold(const HoldKey& key, const Hold& hold) {
+  // A sender's force and drag on one body replace each other, so that their sum is within
+  // kForceMax.
+  if (key.kind != HoldKind::kDrive) {
+    state_.holds.erase({key.sender, key.body_id,
+                        key.kind == HoldKind::kForce ? HoldKind::kDrag : HoldKind::kForce});
+  }
   if (!state_.holds.contains(key)) {
     const auto later_holds = state_.holds.get_entries_from({.sender = key.sender});
     if (later_holds.size() >= kHoldsPerParticipantMax &&
@@ -428,15 +443,6 @@ CommandExecutor::Outcome CommandExecutor::set_hold(const HoldKey& key, const Hol
   }
   state_.holds.assign(key, hold);
   return 0;
-}
-
-CommandExecutor::Outcome CommandExecutor::add_rover(ParticipantId owner) {
-  const Result<BodyId> body_id = create_rover(owner, state_);
-  if (!body_id) {
-    return unexpected(convert_engine_error(body_id.error()));
-  }
-  events_.added_bodies.push_back(*body_id);
-  return body_id->value;
 }
 
 void CommandExecutor::remove_body(BodyId body_id) {

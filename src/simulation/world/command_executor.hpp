@@ -29,6 +29,7 @@ class CommandExecutor {
   Outcome apply(const ClaimRoverCommand& command);
   Outcome apply(const ForceCommand& command);
   Outcome apply(const DriveCommand& command);
+  Outcome apply(const DragCommand& command);
   Outcome apply(const SpawnCommand& command);
   Outcome apply(const JointCommand& command);
   Outcome apply(const FittedJointCommand& command);
@@ -59,8 +60,7 @@ class CommandExecutor {
 
   Outcome set_hold(const HoldKey& key, const Hold& hold);
   /// Returns false if a body or joint did not fit.
-  bool restore_scene(const Scene& scene);
-  Outcome add_rover(ParticipantId owner);
+  bool restore_scene(const Scene& scene, const WorldState& previous_state);
   void remove_body(BodyId body_id);
   void remove_joint(JointId joint_id);
 

@@ -10,6 +10,7 @@
 #include "simulation/formats/engine_upgrade.hpp"
 #include "simulation/formats/fixed_math.hpp"
 #include "simulation/world/command_executor.hpp"
+#include "simulation/world/held_commands.hpp"
 #include "simulation/world/population.hpp"
 
 namespace tickarena::world {
@@ -49,58 +50,6 @@ void steer_motor(JointId joint_id, const MotorTarget& target, physics::Engine& e
   }
   // Cannot fail, because the target passed is_valid_motor_target().
   std::ignore = engine.set_motor(joint_id, speed, joint.motor_force_max);
-}
-
-using HoldEntry = std::pair<HoldKey, Hold>;
-
-/// Returns the holds of `kind`, ordered by body and then by sender. Valid until the next call.
-std::span<const HoldEntry> sort_holds_by_body(const FlatMap<HoldKey, Hold>& holds, HoldKind kind) {
-  thread_local std::vector<HoldEntry> entries;
-  entries.clear();
-  for (const auto& [key, hold] : holds.get_entries()) {
-    if (key.kind == kind) {
-      entries.emplace_back(key, hold);
-    }
-  }
-  std::ranges::sort(entries, {}, [](const HoldEntry& entry) {
-    return std::pair(entry.first.body_id, entry.first.sender);
-  });
-  return entries;
-}
-
-/// Drives each rover once, at the mean of its held wheel speeds: it has one pair of wheels.
-void apply_mean_drives(const FlatMap<HoldKey, Hold>& holds, physics::Engine& engine) {
-  const std::span<const HoldEntry> drives = sort_holds_by_body(holds, HoldKind::kDrive);
-  for (const auto& [key, hold] : holds.get_entries()) {
-    const auto rover_drives = std::ranges::equal_range(
-        drives, key.body_id, {}, [](const HoldEntry& entry) { return entry.first.body_id; });
-    if (rover_drives.empty() || rover_drives.front().first != key) {
-      continue;
-    }
-    int64_t left_sum = 0;
-    int64_t right_sum = 0;
-    for (const HoldEntry& drive : rover_drives) {
-      left_sum += drive.second.vector.x;
-      right_sum += drive.second.vector.y;
-    }
-    const int64_t drive_count = std::ssize(rover_drives);
-    engine.apply_drive(*engine.find_body(key.body_id), physics::narrow(left_sum / drive_count),
-                       physics::narrow(right_sum / drive_count));
-  }
-}
-
-/// Applies the sum of the held forces on each body, so that only that sum is capped.
-void apply_net_forces(const FlatMap<HoldKey, Hold>& holds, physics::Engine& engine) {
-  const std::span<const HoldEntry> forces = sort_holds_by_body(holds, HoldKind::kForce);
-  for (auto entry = forces.begin(); entry != forces.end();) {
-    const BodyId body_id = entry->first.body_id;
-    physics::NetForce sum;
-    for (; entry != forces.end() && entry->first.body_id == body_id; ++entry) {
-      const Hold& hold = entry->second;
-      sum = {sum.x + hold.vector.x, sum.y + hold.vector.y, sum.torque + hold.torque};
-    }
-    engine.apply_net_force(*engine.find_body(body_id), sum);
-  }
 }
 
 uint64_t hash_words(std::span<const uint64_t> words) {
@@ -168,6 +117,11 @@ std::string_view CurrentWorld::get_body_name(BodyId body_id) const {
   return entry != names.end() ? std::string_view(entry->second) : std::string_view();
 }
 
+std::optional<BodyIdRange> CurrentWorld::find_scene_bodies() const {
+  const BodyIdRange range{state_.counters.first_scene_body_id, state_.scene->body_count};
+  return range.first_id.value != 0 || range.count == 0 ? std::optional(range) : std::nullopt;
+}
+
 void CurrentWorld::prefetch(PrefetchStage stage) const {
   state_.engine.prefetch(stage);
   if (stage == PrefetchStage::kHeaders) {
@@ -185,12 +139,7 @@ void CurrentWorld::prefetch(PrefetchStage stage) const {
 
 void CurrentWorld::step() {
   physics::Engine& engine = state_.engine;
-  for (auto& [key, hold] : state_.holds.get_mutable_entries()) {
-    --hold.remaining_step_count;
-  }
-  apply_mean_drives(state_.holds, engine);
-  apply_net_forces(state_.holds, engine);
-  state_.holds.erase_if([](const auto& entry) { return entry.value.remaining_step_count == 0; });
+  apply_holds(state_.holds, engine);
   for (const auto& [joint_id, target] : state_.motor_targets.get_entries()) {
     steer_motor(joint_id, target, engine);
   }

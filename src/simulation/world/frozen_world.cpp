@@ -2,6 +2,7 @@
 
 #include "simulation/frozen/world/world.hpp"
 #include "simulation/world/frozen_types.hpp"
+#include "simulation/world/scene_bodies.hpp"
 #include "simulation/world/upgrade.hpp"
 
 namespace tickarena::world {
@@ -36,7 +37,10 @@ FrozenWorld::FrozenWorld(frozen::world::World&& world)
 }
 
 FrozenWorld::FrozenWorld(const FrozenWorld& other)
-    : FrozenWorld(frozen::world::World(*other.world_)) {}
+    : FrozenWorld(frozen::world::World(*other.world_)) {
+  events_.is_step_unknown = other.events_.is_step_unknown;
+}
+
 FrozenWorld::FrozenWorld(FrozenWorld&& other) noexcept = default;
 FrozenWorld& FrozenWorld::operator=(FrozenWorld&& other) noexcept = default;
 FrozenWorld::~FrozenWorld() = default;
@@ -50,7 +54,10 @@ Result<FrozenWorld> FrozenWorld::create(ByteView scene_bytes) {
 Result<FrozenWorld> FrozenWorld::load(ByteView checkpoint) {
   Result<frozen::world::World> world = frozen::world::World::load(checkpoint);
   TICKARENA_RETURN_IF_ERROR(world);
-  return FrozenWorld(std::move(*world));
+  FrozenWorld loaded(std::move(*world));
+  loaded.events_.is_step_unknown =
+      loaded.get_engine().get_version() < 3 && loaded.get_engine().get_step_count() != 0;
+  return loaded;
 }
 
 void FrozenWorld::save(Bytes& output) const {
@@ -113,6 +120,10 @@ EngineView FrozenWorld::get_engine() const {
 
 std::string_view FrozenWorld::get_body_name(BodyId body_id) const {
   return world_->get_body_name(body_id);
+}
+
+std::optional<BodyIdRange> FrozenWorld::find_scene_bodies() const {
+  return deduce_scene_bodies(world_->get_state());
 }
 
 std::optional<std::string> FrozenWorld::find_difference(const FrozenWorld& other) const {

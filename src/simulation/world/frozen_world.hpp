@@ -38,6 +38,7 @@ class FrozenWorld {
 
   [[nodiscard]] EngineView get_engine() const;
   [[nodiscard]] std::string_view get_body_name(BodyId body_id) const;
+  [[nodiscard]] std::optional<BodyIdRange> find_scene_bodies() const;
   [[nodiscard]] const Rectangle& get_bounds() const { return bounds_; }
   [[nodiscard]] const Controls& get_controls() const { return controls_; }
   [[nodiscard]] const Ownership& get_ownership() const { return ownership_; }

@@ -1,6 +1,8 @@
 #include "simulation/world/measurement.hpp"
 
+#include <cmath>
 #include <complex>
+#include <limits>
 #include <numbers>
 
 #include "base/time.hpp"
@@ -44,6 +46,14 @@ AreaMoments compute_moments(const physics::Shape& shape) {
   return moments;
 }
 
+double measure_is_paused(const World& world) {
+  const TickEvents& events = world.get_events();
+  if (!world.get_controls().is_paused || events.has_stepped) {
+    return 0;
+  }
+  return events.is_step_unknown ? std::numeric_limits<double>::quiet_NaN() : 1;
+}
+
 /// A spreadsheet evaluates a field that starts like a formula even if it is quoted, but not after
 /// an apostrophe.
 std::string format_text_field(std::string_view text) {
@@ -77,7 +87,6 @@ Measurement measure_body(const World& world, physics::BodyIndex index) {
                                 (moments.area * std::norm(velocity) +
                                  moments.second_moment * angular_velocity * angular_velocity);
   const double potential_energy = -density * moments.area * (std::conj(gravity) * position).real();
-  const bool is_paused = world.get_controls().is_paused && !world.get_events().has_stepped;
   return {static_cast<double>(world.get_tick().value),
           get_simulated_time(world),
           static_cast<double>(body_id.value),
@@ -91,7 +100,7 @@ Measurement measure_body(const World& world, physics::BodyIndex index) {
           potential_energy,
           density * moments.area,
           static_cast<double>(world.get_ownership().body_owners.get_value(body_id).value),
-          is_paused ? 1.0 : 0.0};
+          measure_is_paused(world)};
 }
 
 std::string format_csv_header() {
@@ -106,8 +115,11 @@ std::string format_csv_row(const Measurement& measurement, std::string_view body
                            std::string_view experiment_name) {
   std::string line;
   for (const double value : measurement) {
-    // Adding zero turns -0 into 0.
-    fmt::format_to(std::back_inserter(line), "{},", value + 0.0);
+    if (!std::isnan(value)) {
+      // Adding zero turns -0 into 0.
+      fmt::format_to(std::back_inserter(line), "{}", value + 0.0);
+    }
+    line.push_back(',');
   }
   return line + format_text_field(body_name) + ',' + format_text_field(experiment_name) + "\r\n";
 }

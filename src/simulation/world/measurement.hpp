@@ -16,7 +16,7 @@ inline constexpr auto kMeasurementColumns = std::to_array<std::string_view>(
      "velocity_y_m_per_s", "angular_velocity_rad_per_s", "kinetic_energy_j", "potential_energy_j",
      "mass_kg", "owner_id", "is_paused"});
 
-/// One value for each of kMeasurementColumns.
+/// One value for each of kMeasurementColumns. An unknown one is NaN, and an empty field in CSV.
 using Measurement = std::array<double, kMeasurementColumns.size()>;
 
 /// Returns the seconds that the world has stepped. A fork continues the time of its origin.

@@ -1,6 +1,7 @@
 #include "simulation/world/population.hpp"
 
 #include <algorithm>
+#include <bitset>
 #include <cstdlib>
 
 #include "base/random.hpp"
@@ -19,25 +20,50 @@ StartPose draw_pose(const Rectangle& area, Random& random) {
            static_cast<physics::Fixed>(random.draw_between(area.minimum.y, area.maximum.y))}};
 }
 
-StartPose select_start_pose(const WorldState& state, uint32_t& placement_count,
-                            BodyId ignored_id = {}) {
-  const RoverPlacement& placement = state.scene->rovers;
-  const auto is_free = [&](const StartPose& pose) {
-    return !state.engine.overlaps_circle(pose.position, kRoverClearance, ignored_id);
-  };
-  const auto pose_count = static_cast<uint32_t>(placement.start_poses.size());
-  for (uint32_t attempt = 0; attempt < std::min(pose_count, kStartPoseAttemptCount); ++attempt) {
-    const StartPose& pose = placement.start_poses[placement_count++ % pose_count];
-    if (is_free(pose)) {
-      return pose;
+bool has_clearance(const WorldState& state, const StartPose& pose, BodyId ignored_id = {}) {
+  return !state.engine.overlaps_circle(pose.position, kRoverClearance, ignored_id);
+}
+
+/// Returns the next free start of the scene's list that is, or is not, another rover's start.
+std::optional<RoverStart> find_listed_start(const WorldState& state, bool is_shared,
+                                            uint32_t& placement_count, BodyId ignored_id = {}) {
+  const std::vector<StartPose>& poses = state.scene->rovers.start_poses;
+  std::bitset<kRoverCountMax> assigned_indices;
+  for (const auto& [rover_id, start] : state.rover_starts.get_entries()) {
+    if (start.index < poses.size()) {
+      assigned_indices[start.index] = true;
     }
   }
-  Random random(placement_count++);
-  StartPose pose = draw_pose(placement.area, random);
-  for (uint32_t attempt = 1; attempt < kRandomPoseAttemptCount && !is_free(pose); ++attempt) {
-    pose = draw_pose(placement.area, random);
+  uint32_t attempt_count = 0;
+  for (uint32_t offset = 0; offset < poses.size() && attempt_count < kStartPoseAttemptCount;
+       ++offset) {
+    const auto index = static_cast<uint32_t>(placement_count++ % poses.size());
+    if (assigned_indices[index] != is_shared) {
+      continue;
+    }
+    if (has_clearance(state, poses[index], ignored_id)) {
+      return RoverStart{poses[index], index};
+    }
+    ++attempt_count;
   }
-  return pose;
+  return std::nullopt;
+}
+
+RoverStart select_start(const WorldState& state, uint32_t& placement_count,
+                        BodyId ignored_id = {}) {
+  for (const bool is_shared : {false, true}) {
+    if (const auto start = find_listed_start(state, is_shared, placement_count, ignored_id)) {
+      return *start;
+    }
+  }
+  const Rectangle& area = state.scene->rovers.area;
+  Random random(placement_count++);
+  StartPose pose = draw_pose(area, random);
+  for (uint32_t attempt = 1;
+       attempt < kRandomPoseAttemptCount && !has_clearance(state, pose, ignored_id); ++attempt) {
+    pose = draw_pose(area, random);
+  }
+  return {pose};
 }
 
 /// Returns `pose` if a body may be created there. Otherwise searches at growing distances from it,
@@ -77,6 +103,19 @@ bool overlaps_rover_outline(const WorldState& state, BodyId rover_id, const Star
   return state.engine.overlaps_circle(pose.position, kInsetMax - kOverlapTolerance, rover_id);
 }
 
+Result<BodyId> create_rover_at(ParticipantId owner, const RoverStart& start, WorldState& state) {
+  physics::BodyDefinition rover = kRoverDefinition;
+  rover.position = start.pose.position;
+  rover.angle = start.pose.angle;
+  Result<BodyId> body_id = state.engine.create_body(rover);
+  if (body_id) {
+    state.ownership.body_owners.assign(*body_id, owner);
+    state.ownership.rovers.assign(owner, *body_id);
+    state.rover_starts.assign(*body_id, start);
+  }
+  return body_id;
+}
+
 /// Sets `target_anchor` to the point of `source_anchor` in the frame of `target`.
 Result<void> transform_anchor(const physics::BodyDefinition& source, physics::Vector2 source_anchor,
                               const physics::BodyDefinition& target,
@@ -99,7 +138,8 @@ Result<void> transform_anchor(const physics::BodyDefinition& source, physics::Ve
 
 std::shared_ptr<const StoredScene> store_scene(ByteView bytes, const Scene& scene) {
   return std::make_shared<const StoredScene>(
-      StoredScene{Bytes(bytes), scene.bounds, scene.rovers, scene.body_names});
+      StoredScene{Bytes(bytes), scene.bounds, scene.rovers, scene.body_names,
+                  static_cast<uint32_t>(scene.bodies.size())});
 }
 
 Result<void> populate_scene(const Scene& scene, WorldState& state) {
@@ -115,7 +155,7 @@ Result<void> populate_scene(const Scene& scene, WorldState& state) {
     body_ids.push_back(*body_id);
     state.counters.non_dynamic_body_count += body.type != physics::BodyType::kDynamic ? 1 : 0;
   }
-  if (!scene.body_names.empty()) {
+  if (!body_ids.empty()) {
     state.counters.first_scene_body_id = body_ids.front();
   }
   for (size_t index = 0; index < scene.joints.size(); ++index) {
@@ -143,18 +183,44 @@ Result<void> fit_anchors(const physics::BodyDefinition& body_a,
 }
 
 Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
-  const StartPose pose =
-      avoid_full_position(state, select_start_pose(state, state.counters.placement_count));
-  physics::BodyDefinition rover = kRoverDefinition;
-  rover.position = pose.position;
-  rover.angle = pose.angle;
-  Result<BodyId> body_id = state.engine.create_body(rover);
-  if (body_id) {
-    state.ownership.body_owners.assign(*body_id, owner);
-    state.ownership.rovers.assign(owner, *body_id);
-    state.rover_starts.assign(*body_id, pose);
+  RoverStart start = select_start(state, state.counters.placement_count);
+  start.pose = avoid_full_position(state, start.pose);
+  return create_rover_at(owner, start, state);
+}
+
+Result<void> restore_rovers(const WorldState& previous, WorldState& state) {
+  // In the order of the rovers' ids, so that of two with one start, the older one keeps it.
+  const auto create_missing_rovers = [&](const auto& find_start) -> Result<void> {
+    for (const auto& [body_id, owner] : previous.ownership.body_owners.get_entries()) {
+      if (previous.ownership.is_rover(body_id) && !state.ownership.rovers.contains(owner)) {
+        if (const std::optional<RoverStart> start = find_start(body_id)) {
+          TICKARENA_RETURN_IF_ERROR(create_rover_at(owner, *start, state));
+        }
+      }
+    }
+    return {};
+  };
+  const auto find_own_start = [&](BodyId rover_id, bool is_listed) {
+    const RoverStart start = previous.rover_starts.get_value(rover_id);
+    const bool is_usable = previous.rover_starts.contains(rover_id) &&
+                           (start.index != RoverStart::kUnlisted) == is_listed &&
+                           has_clearance(state, start.pose);
+    return is_usable ? std::optional(start) : std::nullopt;
+  };
+  TICKARENA_RETURN_IF_ERROR(create_missing_rovers(
+      [&](BodyId rover_id) { return find_own_start(rover_id, /*is_listed=*/true); }));
+  // A rover that found every listed start occupied takes one that is vacant now.
+  TICKARENA_RETURN_IF_ERROR(create_missing_rovers([&](BodyId /*rover_id*/) {
+    return find_listed_start(state, /*is_shared=*/false, state.counters.placement_count);
+  }));
+  TICKARENA_RETURN_IF_ERROR(create_missing_rovers(
+      [&](BodyId rover_id) { return find_own_start(rover_id, /*is_listed=*/false); }));
+  for (const auto& [owner, rover_id] : previous.ownership.rovers.get_entries()) {
+    if (!state.ownership.rovers.contains(owner)) {
+      TICKARENA_RETURN_IF_ERROR(create_rover(owner, state));
+    }
   }
-  return body_id;
+  return {};
 }
 
 std::optional<StartPose> select_return_pose(BodyId rover_id, const WorldState& state) {
@@ -162,16 +228,15 @@ std::optional<StartPose> select_return_pose(BodyId rover_id, const WorldState& s
   // A start may be closer to a wall than kRoverClearance, so the outline is the last resort.
   for (const bool needs_clearance : {true, false}) {
     const auto is_free = [&](const StartPose& pose) {
-      return needs_clearance
-                 ? !state.engine.overlaps_circle(pose.position, kRoverClearance, rover_id)
-                 : !overlaps_rover_outline(state, rover_id, pose);
+      return needs_clearance ? has_clearance(state, pose, rover_id)
+                             : !overlaps_rover_outline(state, rover_id, pose);
     };
-    if (const StartPose start = state.rover_starts.get_value(rover_id);
+    if (const StartPose start = state.rover_starts.get_value(rover_id).pose;
         state.rover_starts.contains(rover_id) && is_free(start)) {
       return start;
     }
     if (uint32_t placement_count = state.counters.placement_count; !other_start) {
-      other_start = select_start_pose(state, placement_count, rover_id);
+      other_start = select_start(state, placement_count, rover_id).pose;
     }
     if (is_free(*other_start)) {
       return other_start;

@@ -22,6 +22,10 @@ namespace tickarena::world {
 /// leaves the scene's rover area if that admits no further body.
 [[nodiscard]] Result<BodyId> create_rover(ParticipantId owner, WorldState& state);
 
+/// Creates a rover in `state` for each participant who has one in `previous`, at the same start if
+/// that is free.
+[[nodiscard]] Result<void> restore_rovers(const WorldState& previous, WorldState& state);
+
 /// Returns the pose at which the rover was created. If another body is there, or the rover is older
 /// than engine version 2, returns the pose that a new rover would get. Returns nothing instead of a
 /// pose inside another body.

@@ -2,6 +2,7 @@
 
 #include "simulation/world/frozen_types.hpp"
 #include "simulation/world/population.hpp"
+#include "simulation/world/scene_bodies.hpp"
 
 namespace tickarena::world {
 
@@ -18,16 +19,18 @@ Result<WorldState> upgrade_state(const frozen::world::WorldState& frozen_state) 
   Result<physics::Engine> engine = upgrade_engine(frozen_state.engine);
   TICKARENA_RETURN_IF_ERROR(engine);
   const frozen::world::Counters& counters = frozen_state.counters;
-  WorldState state{.scene = store_scene(frozen_state.scene->bytes, *scene),
-                   .engine = std::move(*engine),
-                   .tick = frozen_state.tick,
-                   .hash = frozen_state.hash,
-                   .controls = convert_frozen(frozen_state.controls),
-                   .counters = {.non_dynamic_body_count = counters.non_dynamic_body_count,
-                                .placement_count = counters.placement_count,
-                                .next_reset_tick = counters.next_reset_tick,
-                                .first_scene_body_id = counters.first_scene_body_id},
-                   .ownership = convert_frozen(frozen_state.ownership)};
+  WorldState state{
+      .scene = store_scene(frozen_state.scene->bytes, *scene),
+      .engine = std::move(*engine),
+      .tick = frozen_state.tick,
+      .hash = frozen_state.hash,
+      .controls = convert_frozen(frozen_state.controls),
+      .counters = {.non_dynamic_body_count = counters.non_dynamic_body_count,
+                   .placement_count = counters.placement_count,
+                   .next_reset_tick = counters.next_reset_tick,
+                   .first_scene_body_id =
+                       deduce_scene_bodies(frozen_state).value_or(BodyIdRange{}).first_id},
+      .ownership = convert_frozen(frozen_state.ownership)};
   for (const auto& [key, hold] : frozen_state.holds.get_entries()) {
     state.holds.assign({key.sender, key.body_id, static_cast<HoldKind>(key.kind)},
                        {convert_frozen(hold.vector), hold.torque, hold.remaining_step_count});
@@ -36,7 +39,11 @@ Result<WorldState> upgrade_state(const frozen::world::WorldState& frozen_state) 
     state.motor_targets.assign(joint_id, {target.position, target.speed_max});
   }
   for (const auto& [body_id, start] : frozen_state.rover_starts.get_entries()) {
-    state.rover_starts.assign(body_id, {convert_frozen(start.position), start.angle});
+    const StartPose pose{convert_frozen(start.position), start.angle};
+    const std::vector<StartPose>& poses = scene->rovers.start_poses;
+    const auto index = static_cast<uint32_t>(std::ranges::find(poses, pose) - poses.begin());
+    state.rover_starts.assign(body_id,
+                              {pose, index < poses.size() ? index : RoverStart::kUnlisted});
   }
   return state;
 }

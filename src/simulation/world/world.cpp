@@ -81,6 +81,10 @@ std::string_view World::get_body_name(BodyId body_id) const {
   return std::visit([&](const auto& world) { return world.get_body_name(body_id); }, world_);
 }
 
+std::optional<BodyIdRange> World::find_scene_bodies() const {
+  return std::visit([](const auto& world) { return world.find_scene_bodies(); }, world_);
+}
+
 const Rectangle& World::get_bounds() const {
   return *std::visit([](const auto& world) { return &world.get_bounds(); }, world_);
 }

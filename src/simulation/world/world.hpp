@@ -48,6 +48,9 @@ class World {
   [[nodiscard]] EngineView get_engine() const;
   /// Returns the name that the scene gives the body; empty if there is none.
   [[nodiscard]] std::string_view get_body_name(BodyId body_id) const;
+  /// Returns the ids that the scene's bodies have since the last reset, in the scene's order.
+  /// Returns nothing if a state from before engine version 4 does not determine them.
+  [[nodiscard]] std::optional<BodyIdRange> find_scene_bodies() const;
   [[nodiscard]] const Rectangle& get_bounds() const;
   [[nodiscard]] const Controls& get_controls() const;
   [[nodiscard]] const Ownership& get_ownership() const;

@@ -27,6 +27,7 @@ struct StoredScene {
   Rectangle bounds;
   RoverPlacement rovers;
   BodyNames body_names;
+  uint32_t body_count = 0;
 };
 
 /// What teachers set.
@@ -54,7 +55,7 @@ struct Ownership {
   }
 };
 
-enum class HoldKind : uint32_t { kForce, kDrive };
+enum class HoldKind : uint32_t { kForce, kDrive, kDrag };
 
 struct HoldKey {
   ParticipantId sender;
@@ -64,9 +65,9 @@ struct HoldKey {
   auto operator<=>(const HoldKey&) const = default;
 };
 
-/// A force or drive that applies to the next steps.
+/// A force, drive or drag that applies to the next steps.
 struct Hold {
-  /// The force, or the left and right wheel speeds.
+  /// The force, the left and right wheel speeds, or the target.
   physics::Vector2 vector;
   physics::Force torque = 0;
   uint32_t remaining_step_count = 0;
@@ -82,13 +83,33 @@ struct MotorTarget {
   bool operator==(const MotorTarget&) const = default;
 };
 
+/// Consecutive ids. Some of their bodies may have been removed.
+struct BodyIdRange {
+  BodyId first_id;
+  uint32_t count = 0;
+
+  bool operator==(const BodyIdRange&) const = default;
+};
+
+/// Where a rover was created.
+struct RoverStart {
+  static constexpr uint32_t kUnlisted = UINT32_MAX;
+
+  StartPose pose;
+  /// The index into RoverPlacement::start_poses.
+  uint32_t index = kUnlisted;
+
+  bool operator==(const RoverStart&) const = default;
+};
+
 struct Counters {
   uint32_t non_dynamic_body_count = 0;
   /// Selects the start pose of the next rover.
   uint32_t placement_count = 0;
   /// The first tick at which a reset is allowed.
   Tick next_reset_tick;
-  /// The scene's bodies have consecutive ids from this one. Zero unless they have names.
+  /// The scene's bodies have consecutive ids from this one. Zero from an upgrade that could not
+  /// deduce it until the next reset.
   BodyId first_scene_body_id;
 
   bool operator==(const Counters&) const = default;
@@ -105,7 +126,7 @@ struct WorldState {
   Ownership ownership;
   FlatMap<HoldKey, Hold> holds;
   FlatMap<JointId, MotorTarget> motor_targets;
-  FlatMap<BodyId, StartPose> rover_starts;
+  FlatMap<BodyId, RoverStart> rover_starts;
 };
 
 struct CommandResult {
@@ -127,6 +148,8 @@ struct TickEvents {
   bool is_reset = false;
   /// The engine stepped, so Engine::get_moved_bodies() is valid.
   bool has_stepped = false;
+  /// The tick is that of a checkpoint of engine version 1 or 2, which lacks `has_stepped`.
+  bool is_step_unknown = false;
   std::vector<BodyId> added_bodies;
   std::vector<JointId> added_joints;
   std::vector<BodyId> removed_bodies;

@@ -25,6 +25,7 @@ const NON_COMMAND_METHODS = ["fetchDetails", "enableSensors", "disableSensors", 
 const COMMAND_NAMES: Partial<Record<ForwardedMethod, string>> = {
   drive: "drive",
   applyForce: "force",
+  dragBody: "drag",
   spawnBody: "spawn",
   createJoint: "joint",
   returnRover: "return_rover",

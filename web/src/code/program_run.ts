@@ -143,9 +143,10 @@ export class ProgramRun {
       const result: unknown = Reflect.apply(this.arena[method], this.arena, parameters);
       if (method === "enableSensors") {
         this.sensorParameters = JSON.stringify(parameters);
-      } else if (method === "drive" || method === "applyForce") {
+      } else if (method === "drive" || method === "applyForce" || method === "dragBody") {
         this.heldCommands.addCommand(
-          method,
+          // A zero force also cancels a drag.
+          method === "drive" ? method : "applyForce",
           parameters[0] ?? {},
           result as Promise<CommandOutcome>,
         );

@@ -10,6 +10,7 @@ export const FORWARDED_METHODS = [
   "setMotor",
   "fetchDetails",
   "applyForce",
+  "dragBody",
   "spawnBody",
   "createJoint",
   "removeBody",

@@ -131,6 +131,7 @@ TEST_F(CommandRelayTest, OnlyTeachersMaySendTeacherCommands) {
       {FittedJointCommand{{.body_b = {1}}, {}}, false},
       {ReturnRoverCommand{}, false},
       {SetMotorCommand{}, false},
+      {DragCommand{}, false},
       {ChangePermissionsCommand{}, true},
   };
   ASSERT_EQ(commands.size(), std::variant_size_v<Command>);

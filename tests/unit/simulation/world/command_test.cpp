@@ -22,6 +22,7 @@ std::vector<Command> make_one_of_each() {
           RemoveJointCommand{JointId{3}},
           FittedJointCommand{{.body_b = {4}}, {.has_anchor_b = true}},
           ReturnRoverCommand{{7}},
+          DragCommand{{3}, {-1, 2}, 9},
           SetMotorCommand{.joint_id = {2}, .speed = 5, .target = -3},
           SetPausedCommand{true},
           SingleStepCommand{},
@@ -76,7 +77,7 @@ TEST(Command, OutOfRangeValuesAreNamed) {
 TEST(Command, ControlsAndUnusualSpawnsRequireTeacher) {
   const std::vector<Command> commands = make_one_of_each();
   for (size_t index = 0; index < commands.size(); ++index) {
-    EXPECT_EQ(requires_teacher(commands[index]), index >= 10) << index;
+    EXPECT_EQ(requires_teacher(commands[index]), index >= 11) << index;
   }
   const physics::Shape small = physics::make_circle(kStudentHalfExtentMax);
   EXPECT_FALSE(requires_teacher(SpawnCommand{{.shape = small}}));

@@ -101,6 +101,90 @@ TEST_F(Rules, RoverReturnsToItsStartUnlessThatIsOccupied) {
   EXPECT_EQ(get_state(rover).pose.position, to_fixed(-5, 3));
 }
 
+TEST_F(Rules, NewRoverTakesTheVacantStartAndAResetKeepsEveryStart) {
+  constexpr ParticipantId kCem{4};
+  const auto get_position = [&](ParticipantId owner) {
+    return get_state(world_.get_ownership().rovers.get_value(owner)).pose.position;
+  };
+  create_object(kCem, ClaimRoverCommand{});
+  send_command(kTeacher, RemoveBodyCommand{create_object(kBen, ClaimRoverCommand{})});
+  send_command(kCem, make_push(kOwnRover, 120));
+  run_ticks(120);
+  create_object(kAda, ClaimRoverCommand{});
+  EXPECT_EQ(get_position(kAda), to_fixed(-5, 3));
+  // No start is vacant, so this rover shares the one that Cem has left.
+  create_object(kBen, ClaimRoverCommand{});
+  EXPECT_EQ(get_position(kBen), to_fixed(-5, 0));
+
+  EXPECT_EQ(send_command(kTeacher, ResetCommand{}), kOk);
+  const physics::Vector2 unlisted_start = get_position(kBen);
+  create_object(kTeacher, ClaimRoverCommand{});
+  run_ticks(60);
+  EXPECT_EQ(send_command(kTeacher, ResetCommand{}), kOk);
+  EXPECT_EQ(get_position(kCem), to_fixed(-5, 0));
+  EXPECT_EQ(get_position(kAda), to_fixed(-5, 3));
+  EXPECT_EQ(get_position(kBen), unlisted_start);
+
+  send_command(kTeacher, RemoveParticipantCommand{kAda});
+  run_ticks(60);
+  EXPECT_EQ(send_command(kTeacher, ResetCommand{}), kOk);
+  EXPECT_EQ(get_position(kBen), to_fixed(-5, 3));
+}
+
+TEST_F(Rules, DragSettlesWithoutOvershootForAnyMassGravityAndDamping) {
+  for (const double density : {0.1, 5.0, 1000.0}) {
+    for (const double size : {0.1, 1.0, 1.5}) {
+      for (const auto& [gravity, damping] : {std::pair(0, 0), {0, 4}, {-10, 0}}) {
+        const std::string scene = fmt::format(
+            R"({{"gravity": [0, {0}], "linear_damping": {1},
+                "bodies": [{{"size": [{2}, {2}], "position": [0, 0], "density": {3}}}]}})",
+            gravity, damping, size, density);
+        load_scene(scene);
+        for (int tick = 0; tick < 600; ++tick) {
+          ASSERT_EQ(send_command(kAda, DragCommand{kCrate, to_fixed(6, -8)}), kOk);
+          ASSERT_GT(physics::to_double(get_state(kCrate).pose.position.y), -8.01) << scene;
+        }
+        EXPECT_NEAR(physics::to_double(get_state(kCrate).pose.position.x), 6, 0.001) << scene;
+        EXPECT_NEAR(physics::to_double(get_state(kCrate).pose.position.y), -8, 0.001) << scene;
+      }
+    }
+  }
+}
+
+TEST_F(Rules, DragsOfManySendersMeetAtTheMeanOfTheirTargets) {
+  for (uint32_t index = 0; index < 30; ++index) {
+    send_command({2 + index}, DragCommand{kCrate, to_fixed(4 + index % 2 * 4, 5), 120});
+  }
+  run_ticks(80);
+  EXPECT_NEAR(physics::to_double(get_state(kCrate).pose.position.x), 6, 0.001);
+}
+
+TEST_F(Rules, DragIsLimitedLikeAForceReplacesOneAndExpires) {
+  load_scene(
+      R"({"linear_damping": 0, "bodies": [{"size": [10, 3], "position": [0, 0], "density": 1000}]})");
+  const auto get_speed = [&] { return physics::to_double(get_state(kCrate).velocity.x); };
+  // kForceMax accelerates this body by 1 m/s^2.
+  send_command(kAda, ForceCommand{kCrate, {physics::kForceMax, 0}, 0, 120});
+  send_command(kAda, DragCommand{kCrate, to_fixed(500, 0), 59});
+  run_ticks(100);
+  EXPECT_NEAR(get_speed(), 1, 0.001);
+  send_command(kAda, DragCommand{kCrate, to_fixed(500, 0), 120});
+  send_command(kAda, ForceCommand{kCrate});
+  run_ticks(10);
+  EXPECT_NEAR(get_speed(), 61.0 / 60, 0.001);
+}
+
+TEST_F(Rules, DragNeedsThePermissionsOfAForce) {
+  const BodyId rover = create_object(kBen, ClaimRoverCommand{});
+  EXPECT_EQ(send_command(kAda, DragCommand{rover}), kNotPermitted);
+  send_command(kTeacher, ChangePermissionsCommand{.can_move_unowned = false});
+  EXPECT_EQ(send_command(kAda, DragCommand{kCrate}), kNotPermitted);
+  EXPECT_EQ(send_command(kBen, DragCommand{kOwnRover}), kOk);
+  send_command(kTeacher, ChangePermissionsCommand{.is_drive_only = true});
+  EXPECT_EQ(send_command(kBen, DragCommand{kOwnRover}), kNotPermitted);
+  EXPECT_EQ(send_command(kTeacher, DragCommand{rover}), kOk);
+}
+
 TEST_F(Rules, FailedReturnKeepsTheJoints) {
   load_scene(R"({"rover_starts": [{"position": [-5, 0]}], "linear_damping": 2,
       "rover_area": {"min": [-5.5, -0.5], "max": [-4.5, 0.5]},
