@@ -1,0 +1,147 @@
+// Usage: tick_cost prepare CASE | tick_cost measure CASE
+//
+// `prepare` warms up at full speed and writes the state. `measure` continues it under callgrind,
+// which counts run_counted_ticks(), and prints the number of those ticks. CASE is a scene of the
+// physics benchmark, or `classroom_tick`.
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <functional>
+#include <iostream>
+#include <iterator>
+
+#include "base/assert.hpp"
+#include "physics_bench/benchmark_scene.hpp"
+#include "replica_bench/piloted_history.hpp"
+#include "simulation/physics/instruction_set.hpp"
+#include "simulation/replay/logged_ticks.hpp"
+#include "simulation/scene/generators.hpp"
+#include "simulation/world/frame_producer.hpp"
+
+namespace tickarena::bench {
+namespace {
+
+constexpr uint32_t kWarmupTickCount = 600;
+constexpr uint32_t kCountedStepCount = 30;
+/// The cost of one classroom depends on the joints that its students happen to create.
+constexpr uint32_t kClassroomCount = 12;
+constexpr uint32_t kCountedTicksPerClassroom = 30;
+
+/// Tick 0 is not counted, because it allocates the scratch memory.
+[[gnu::noinline]] void run_counted_ticks(uint32_t tick_count,
+                                         const std::function<void(uint32_t)>& run_tick) {
+  for (uint32_t tick = 1; tick <= tick_count; ++tick) {
+    run_tick(tick);
+  }
+}
+
+std::function<void(uint32_t)> make_stepper(BenchmarkScene& scene, physics::Engine& engine) {
+  return [&, commands = std::vector<world::ForceCommand>(scene.get_rovers().size())](
+             uint32_t tick) mutable {
+    for (size_t index = 0; index < commands.size(); ++index) {
+      const physics::BodyIndex body_index = scene.get_rovers()[index].body_index;
+      if ((tick + index) % BenchmarkScene::kCommandPeriod == 0) {
+        commands[index] = scene.steer_rover(index, engine.get_body_state(body_index));
+      }
+      engine.apply_force(body_index, commands[index].force, commands[index].torque);
+    }
+    engine.step();
+    std::ignore = engine.compute_hash();
+  };
+}
+
+Bytes prepare_scene(BenchmarkScene scene) {
+  physics::Engine engine(scene.get_settings());
+  for (const physics::BodyDefinition& body : scene.get_bodies()) {
+    TICKARENA_ASSERT(engine.create_body(body).has_value());
+  }
+  const auto run_step = make_stepper(scene, engine);
+  for (uint32_t tick = 0; tick < kWarmupTickCount; ++tick) {
+    run_step(tick);
+  }
+  Bytes state;
+  engine.save(state);
+  return state;
+}
+
+uint32_t measure_scene(BenchmarkScene scene, ByteView state) {
+  physics::Engine engine = physics::Engine::load(state).value();
+  const auto run_step = make_stepper(scene, engine);
+  run_step(0);
+  run_counted_ticks(kCountedStepCount, run_step);
+  return kCountedStepCount;
+}
+
+std::function<void(uint32_t)> make_ticker(const pb::HistoryPage& history, FrameProducer& replica) {
+  return [&, commands = std::vector<world::TickCommand>(),
+          frame = Bytes()](uint32_t /*tick*/) mutable {
+    convert_commands(get_logged_commands(history, replica.get_world().get_tick().next()), commands);
+    replica.run_tick(commands, frame);
+  };
+}
+
+/// The arenas of `tickarena-bench replica --bodies 400 --rovers 28`.
+Bytes prepare_classrooms() {
+  constexpr uint32_t kRoverCount = 28;
+  Bytes state;
+  ByteWriter writer(state);
+  for (uint64_t seed = 1; seed <= kClassroomCount; ++seed) {
+    const pb::HistoryPage history = generate_piloted_history(
+        world::encode_scene(scene::generate_scene({"field", 400, kRoverCount, seed}).value()),
+        kRoverCount, kWarmupTickCount + 1 + kCountedTicksPerClassroom, seed);
+    FrameProducer replica = FrameProducer::create(history.scene()).value();
+    const auto run_tick = make_ticker(history, replica);
+    for (uint32_t tick = 0; tick < kWarmupTickCount; ++tick) {
+      run_tick(tick);
+    }
+    writer.write_sized_bytes(history.SerializeAsString());
+    writer.write_sized_bytes(replica.save());
+  }
+  return state;
+}
+
+uint32_t measure_classrooms(ByteView state) {
+  ByteReader reader(state);
+  for (uint32_t index = 0; index < kClassroomCount; ++index) {
+    pb::HistoryPage history;
+    TICKARENA_ASSERT(history.ParseFromString(Bytes(reader.read_sized_bytes())));
+    FrameProducer replica = FrameProducer::load(reader.read_sized_bytes()).value();
+    const auto run_tick = make_ticker(history, replica);
+    run_tick(0);
+    run_counted_ticks(kCountedTicksPerClassroom, run_tick);
+    TICKARENA_ASSERT_EQ(replica.get_world().get_hash(), *history.state_hashes().rbegin());
+  }
+  return kClassroomCount * kCountedTicksPerClassroom;
+}
+
+Result<void> run_command(const std::vector<std::string>& arguments) {
+  if (arguments.size() != 2 || (arguments[0] != "prepare" && arguments[0] != "measure")) {
+    return make_error(ErrorCode::kInvalidArgument, "expected prepare|measure CASE");
+  }
+  const std::string& name = arguments[1];
+  const bool is_scene = std::ranges::count(kPhysicsSceneNames, name) != 0;
+  if (!is_scene && name != "classroom_tick") {
+    return make_error(ErrorCode::kInvalidArgument, "case={} is unknown", name);
+  }
+  TICKARENA_RETURN_IF_ERROR(physics::select_instruction_set("AVX2"));
+  if (arguments[0] == "prepare") {
+    std::cout << (is_scene ? prepare_scene(BenchmarkScene(name)) : prepare_classrooms());
+  } else {
+    const Bytes state(std::istreambuf_iterator<char>(std::cin), {});
+    fmt::print("{}\n",
+               is_scene ? measure_scene(BenchmarkScene(name), state) : measure_classrooms(state));
+  }
+  return {};
+}
+
+}  // namespace
+}  // namespace tickarena::bench
+
+int main(int argument_count, char** arguments) {
+  const auto result = tickarena::bench::run_command({arguments + 1, arguments + argument_count});
+  if (!result) {
+    fmt::print(stderr, "{}\n", result.error().message);
+  }
+  return result ? 0 : 1;
+}
