@@ -7,22 +7,22 @@
 namespace tickarena {
 
 inline constexpr auto kCurrentHashes = std::to_array<uint64_t>({
-    0x287633d0cca4417a,  // seed=26
-    0x44f1edae11aa9e29,  // seed=27
-    0x0f64af2189fa6c57,  // seed=28
-    0xaa721699b2493075,  // seed=29
-    0x4ef67788b33bff0e,  // seed=30
-    0x2e415083f8aada34,  // seed=31
-    0x5303152da4cbbb06,  // seed=32
-    0x17ad5b1782f3c349,  // world kind=0 versions=1,4
-    0xaa3e3d0908f1adf4,  // world kind=1 versions=1,4
-    0xf356c5d55751ec57,  // world kind=0 versions=2,4
-    0xf0ddd38608e708d5,  // world kind=1 versions=2,4
-    0xca80e72e50aa062c,  // world kind=0 versions=3,4
-    0xe64cc67065bf9360,  // world kind=1 versions=3,4
-    0xe36081c9412e89b5,  // world kind=0 versions=4,4
-    0x2e3a310ddcd1c8ea,  // world kind=1 versions=4,4
-    0x94ad0247e580fef1,  // world kind=2 versions=4,4
+    0x80d669872dd0d9b5,  // seed=26
+    0x25b53ba9b6a04fa9,  // seed=27
+    0x0421aaded31c8362,  // seed=28
+    0xa1e1ca8cea260d5a,  // seed=29
+    0x1699d38f54c994a9,  // seed=30
+    0xf517bf1bfbcbddc1,  // seed=31
+    0x9d922ec1ee9864bb,  // seed=32
+    0xe9507ba02d1814c7,  // world kind=0 versions=1,4
+    0xf47d1d1e279c93a7,  // world kind=1 versions=1,4
+    0x7629bb73296463fb,  // world kind=0 versions=2,4
+    0x1457eef77278a931,  // world kind=1 versions=2,4
+    0xc5f9b8a1d7f75a74,  // world kind=0 versions=3,4
+    0xe861677a80bf9a8d,  // world kind=1 versions=3,4
+    0x98faa2b020db6b7d,  // world kind=0 versions=4,4
+    0x1c99b9c32c8cf467,  // world kind=1 versions=4,4
+    0xee6530c64bdc8d33,  // world kind=2 versions=4,4
 });
 
 }  // namespace tickarena

@@ -37,11 +37,12 @@ std::optional<RoverStart> find_listed_start(const WorldState& state, bool is_sha
   uint32_t attempt_count = 0;
   for (uint32_t offset = 0; offset < poses.size() && attempt_count < kStartPoseAttemptCount;
        ++offset) {
-    const auto index = static_cast<uint32_t>(placement_count++ % poses.size());
+    const auto index = static_cast<uint32_t>((placement_count + offset) % poses.size());
     if (assigned_indices[index] != is_shared) {
       continue;
     }
     if (has_clearance(state, poses[index], ignored_id)) {
+      placement_count += offset + 1;
       return RoverStart{poses[index], index};
     }
     ++attempt_count;
@@ -56,6 +57,8 @@ RoverStart select_start(const WorldState& state, uint32_t& placement_count,
       return *start;
     }
   }
+  placement_count +=
+      std::min<uint32_t>(state.scene->rovers.start_poses.size(), kStartPoseAttemptCount);
   const Rectangle& area = state.scene->rovers.area;
   Random random(placement_count++);
   StartPose pose = draw_pose(area, random);
