@@ -48,6 +48,9 @@ class FileSystem {
   virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) = 0;
   /// Returns the sorted names of the entries of `directory`; none if it does not exist.
   virtual Result<std::vector<std::string>> list_directory(const std::string& directory) = 0;
+  /// Returns the sorted paths of the files at any depth below `directory`; none if it does not
+  /// exist.
+  virtual Result<std::vector<std::string>> list_files_recursively(const std::string& directory) = 0;
   /// Replaces `new_path` atomically.
   virtual Result<void> rename_file(const std::string& old_path, const std::string& new_path) = 0;
   /// Makes `new_path`, which must not exist, a hard link. Creates its parent directories durably.

@@ -233,11 +233,6 @@ bool ClusterClient::admit_message(NodeId node_id, const pb::ClusterMessage& mess
   peer_history_ids_[node_id] = history_id;
   const bool is_current = message.announcement().is_leader() &&
                           message.announcement().partition_id() == kControllerPartitionId.value;
-  if (history_store_ != nullptr && message.has_map()) {
-    const auto& node_ids = message.map().upgraded_node_ids();
-    history_store_->set_upgraded_nodes(history_id,
-                                       {node_ids.data(), static_cast<size_t>(node_ids.size())});
-  }
   if (history_store_ != nullptr && (is_current || message.has_map())) {
     history_store_->observe_history(history_id, is_current);
   } else if (history_store_ == nullptr && history_id != history_id_ &&
@@ -260,21 +255,8 @@ bool ClusterClient::admit_message(NodeId node_id, const pb::ClusterMessage& mess
     if (foreign_controller_id_ == node_id) {
       connect_nodes(message.map());
     }
-    if (history_id == kRejectedHistory || get_history_id() == kRejectedHistory) {
-      discard_announcements(node_id);
-    }
   }
   return is_compatible;
-}
-
-void ClusterClient::discard_announcements(NodeId node_id) {
-  if (std::ranges::any_of(leaders_,
-                          [&](const auto& entry) { return entry.second.node_id == node_id; })) {
-    // They may have displaced those of other leaders, which repeat theirs on a new link.
-    for (const NodeId peer_id : network_.get_connected_nodes()) {
-      network_.reset_link(peer_id);
-    }
-  }
 }
 
 void ClusterClient::leave_history() {

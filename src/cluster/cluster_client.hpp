@@ -167,8 +167,6 @@ class ClusterClient final : private PeerHandler, private Poller {
   [[nodiscard]] Instant get_process_start_time(NodeId node_id) const;
   /// Returns true if `announcement` shows that the sequencers were rolled back.
   [[nodiscard]] bool detect_rollback(NodeId node_id, const pb::LeaderAnnouncement& announcement);
-  /// For a peer whose announcements were admitted before its history was known to differ.
-  void discard_announcements(NodeId node_id);
   void send_message(NodeId node_id, pb::ClusterMessage message);
   void broadcast(pb::ClusterMessage message);
   void send_confirmation_query(bool collects_reports, NodeRequestCallback callback);

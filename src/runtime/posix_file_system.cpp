@@ -189,6 +189,23 @@ class PosixFileSystem final : public FileSystem {
     return names;
   }
 
+  Result<std::vector<std::string>> list_files_recursively(const std::string& directory) override {
+    std::vector<std::string> paths;
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(
+             root_ / directory, fs::directory_options::follow_directory_symlink, error);
+         !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
+      if (entry->is_regular_file(error)) {
+        paths.push_back(entry->path().lexically_relative(root_));
+      }
+    }
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return make_io_error("list", root_ / directory, error.value());
+    }
+    std::ranges::sort(paths);
+    return paths;
+  }
+
   Result<void> rename_file(const std::string& old_path, const std::string& new_path) override {
     const fs::path full_path = root_ / old_path;
     if (::rename(full_path.c_str(), (root_ / new_path).c_str()) != 0) {

@@ -2,8 +2,7 @@
 
 import shutil
 
-from fixture import wait_until
-from release_fixture import ReleaseDataTest
+from release_fixture import ReleaseDataTest, migrate_directories
 
 ADDED_IDS = [4, 5]
 
@@ -11,30 +10,14 @@ ADDED_IDS = [4, 5]
 class AddedSequencersTest(ReleaseDataTest):
     SPARE_COUNT = len(ADDED_IDS)
 
-    async def list_arenas(self):
-        listing = await self.cluster.api.fetch_json("GET", "/v1/arenas")
-        return [(arena["id"], arena["name"]) for arena in listing["arenas"]]
-
     async def check_foreign_directories(self, own_name, foreign_name):
-        self.install_release_data(own_name, self.cluster.controllers)
+        self.install_data(own_name, self.cluster.controllers)
+        await migrate_directories(self.cluster, self.cluster.controllers)
         await self.start_and_wait([id for id in self.cluster.node_ids if id not in ADDED_IDS])
         expected_arenas = await self.list_arenas()
-        self.install_release_data(foreign_name, ADDED_IDS)
-
-        async def are_refused():
-            problems = str(await self.cluster.find_repair_problem())
-            text = "node_id={}: node.data_directory is of another cluster history"
-            return all(text.format(node_id) in problems for node_id in ADDED_IDS)
-
-        async def are_down():
-            problems = await self.cluster.find_repair_problem()
-            return all(f"node_id={node_id} is down" in problems for node_id in ADDED_IDS)
-
-        for _ in range(2):
-            self.cluster.start_nodes(ADDED_IDS)
-            await wait_until(are_refused)
-            self.cluster.kill_nodes(ADDED_IDS)
-            await wait_until(are_down)
+        self.install_data(foreign_name, ADDED_IDS, source_ids=[1, 2])
+        for node_id in 2 * ADDED_IDS:
+            await self.check_start_is_refused(node_id)
         self.cluster.power_off_nodes(ADDED_IDS)
         for node_id in ADDED_IDS:
             shutil.rmtree(self.cluster.get_data_directory(node_id))
@@ -48,7 +31,8 @@ class AddedSequencersTest(ReleaseDataTest):
         await self.check_foreign_directories("0.1.0/data", "0.1.0/demoted")
 
     async def test_empty_directories_join_during_the_upgrade(self):
-        self.install_release_data("0.2.0/data", self.cluster.controllers)
+        self.install_data("0.2.0/data", self.cluster.controllers)
+        await migrate_directories(self.cluster, self.cluster.controllers)
         self.cluster.start_nodes(ADDED_IDS)
         await self.start_and_wait(self.cluster.node_ids)
-        self.assertNotEqual(await self.list_arenas(), [])
+        self.assertNotEqual(await self.list_arenas(), {})

@@ -1,25 +1,22 @@
 """Data directories of earlier releases and histories, and nodes that outlive a restore."""
 
-import shutil
 import struct
-import tarfile
 
 from backup_fixture import BackupClusterTest
-from fixture import REPOSITORY, wait_until
+from fixture import wait_until
+from release_fixture import install_release_data, migrate_directories
 
 WAL_BLOCK_BYTES = 4096
+RELEASE_NODE_IDS = range(1, 6)
 
 
 class ClusterHistoryTest(BackupClusterTest):
-    def install_release_data(self, version, node_ids, name="data"):
-        """Replaces the data directories of `node_ids` with those that release `version` wrote."""
-        directory = self.cluster.directory / version / name
-        with tarfile.open(REPOSITORY / f"tests/releases/{version}/{name}.tar.xz") as archive:
-            archive.extractall(directory)
+    async def install_migrated_data(self, version, node_ids, name="data"):
+        """Gives `node_ids` the directories of release `version`, migrated to a new history."""
         self.erase_sequencers(node_ids)
-        for node_id in node_ids:
-            source_directory = directory / f"cluster/sequencer-{node_id}/data"
-            shutil.move(source_directory, self.cluster.get_data_directory(node_id))
+        install_release_data(self.cluster, f"{version}/{name}", node_ids)
+        other_ids = set(RELEASE_NODE_IDS) - set(node_ids)
+        await migrate_directories(self.cluster, node_ids, "--missing-node", *other_ids)
 
     async def wait_for_log_problem(self, node_id, expected_text):
         async def has_problem():
@@ -29,7 +26,7 @@ class ClusterHistoryTest(BackupClusterTest):
 
     async def check_foreign_directory(self, version, name="data"):
         arena_ids = await self.list_arena_ids()
-        self.install_release_data(version, [3], name)
+        await self.install_migrated_data(version, [3], name)
         self.cluster.start_nodes([3])
         await self.wait_for_log_problem(3, "different cluster histories")
         self.erase_sequencers([3])
@@ -42,26 +39,30 @@ class ClusterHistoryTest(BackupClusterTest):
 
     async def test_foreign_directory_does_not_join_an_upgraded_cluster(self):
         for version, foreign_version in ("0.2.0", "0.1.0"), ("0.1.0", "0.2.0"):
-            self.install_release_data(version, self.cluster.sequencers)
+            await self.install_migrated_data(version, self.cluster.sequencers)
             await self.start_cluster()
             await self.check_foreign_directory(foreign_version)
 
     async def test_second_directory_of_the_first_release_does_not_join(self):
-        self.install_release_data("0.1.0", self.cluster.sequencers)
+        await self.install_migrated_data("0.1.0", self.cluster.sequencers)
         await self.start_cluster()
         await self.check_foreign_directory("0.1.0", "demoted")
 
     async def test_two_empty_directories_pause_the_first_start_after_an_upgrade(self):
-        self.erase_sequencers([2, 3])
-        self.install_release_data("0.1.0", [1])
+        await self.install_migrated_data("0.1.0", self.cluster.sequencers)
+        directories = list(map(self.cluster.get_data_directory, [2, 3]))
+        for directory in directories:
+            directory.rename(directory.with_suffix(".unmounted"))
         self.cluster.start_nodes(self.cluster.sequencers)
         await self.wait_for_log_problem(1, "nodes [2, 3] have lost their logs")
-        self.install_release_data("0.1.0", [2, 3])
+        self.erase_sequencers([2, 3])
+        for directory in directories:
+            directory.with_suffix(".unmounted").rename(directory)
         await self.start_cluster()
         self.assertIn(10001, await self.list_arena_ids())
 
     async def test_upgraded_directory_has_a_version_that_earlier_releases_refuse(self):
-        self.install_release_data("0.2.0", self.cluster.sequencers)
+        await self.install_migrated_data("0.2.0", self.cluster.sequencers)
         await self.start_cluster()
         for directory in map(self.cluster.get_data_directory, self.cluster.sequencers):
             content = b"".join(path.read_bytes() for path in directory.glob("log/wal-*"))

@@ -108,6 +108,17 @@ Result<std::vector<std::string>> MemoryFileSystem::list_directory(const std::str
   return std::vector(names.begin(), names.end());
 }
 
+Result<std::vector<std::string>> MemoryFileSystem::list_files_recursively(
+    const std::string& directory) {
+  std::vector<std::string> paths;
+  for (const auto& [path, inode] : files_) {
+    if (path.starts_with(directory + "/")) {
+      paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
 Result<void> MemoryFileSystem::rename_file(const std::string& old_path,
                                            const std::string& new_path) {
   TICKARENA_RETURN_IF_ERROR(begin_modification());

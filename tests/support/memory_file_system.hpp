@@ -19,6 +19,7 @@ class MemoryFileSystem final : public FileSystem {
  public:
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
   Result<std::vector<std::string>> list_directory(const std::string& directory) override;
+  Result<std::vector<std::string>> list_files_recursively(const std::string& directory) override;
   Result<void> rename_file(const std::string& old_path, const std::string& new_path) override;
   Result<void> link_file(const std::string& path, const std::string& new_path) override;
   Result<void> remove_file(const std::string& path) override;

@@ -15,6 +15,7 @@
 #include "app/cli/json_api.hpp"
 #include "app/cli/key_commands.hpp"
 #include "app/cli/log_commands.hpp"
+#include "app/cli/migrate_command.hpp"
 #include "app/cli/node_command.hpp"
 #include "app/cli/replay_command.hpp"
 #include "app/cli/standard_streams.hpp"
@@ -71,6 +72,7 @@ class CommandLine {
     add_replay_command();
     add_log_commands();
     add_backup_commands();
+    add_migrate_command();
     add_checkpoint_commands();
     add_init_command();
     add_certificate_command();
@@ -540,6 +542,29 @@ class CommandLine {
     });
   }
 
+  void add_migrate_command() {
+    CLI::App& command = add_command(
+        app_, "migrate", "Prepare stopped sequencers' data of an earlier release for this one",
+        [this] { return run_migrate(migrate_, prints_json_); });
+    command
+        .add_option("--config", migrate_.config_files,
+                    "The configuration of each sequencer on this host")
+        ->required();
+    command.add_option("--inventory", migrate_.inventory_files,
+                       "The inventory files of the other hosts");
+    command
+        .add_option("--missing-node", migrate_.missing_node_ids,
+                    "Sequencers that will start on an empty directory")
+        ->delimiter(',');
+    command.add_option("--confirm", migrate_.confirmation_code,
+                       "The printed code; without it, only report the plan and the risk");
+    command
+        .add_option("--write-inventory", migrate_.inventory_directory,
+                    "Only write this host's inventory files into this directory")
+        ->excludes("--inventory", "--missing-node", "--confirm");
+    add_json_flag(command);
+  }
+
   void add_checkpoint_commands() {
     CLI::App& checkpoint = *app_.add_subcommand("checkpoint", "Save and compare world states");
     checkpoint.require_subcommand(1);
@@ -660,6 +685,7 @@ class CommandLine {
   ForkOptions fork_;
   CsvOptions csv_;
   StorageOptions storage_;
+  MigrateOptions migrate_;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "app/local_cluster/cluster_directory.hpp"
+#include "app/migration/host_migration.hpp"
 #include "base/assert.hpp"
 
 namespace tickarena {
@@ -30,6 +31,17 @@ std::string read_last_line(const std::filesystem::path& path) {
 Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalClusterOptions& options) {
   auto directory = prepare_cluster_directory(options);
   TICKARENA_RETURN_IF_ERROR(directory);
+  std::vector<NodeConfig> sequencers;
+  for (const LocalNode& node : directory->nodes) {
+    if (node.config.role == NodeRole::kSequencer) {
+      sequencers.push_back(node.config);
+    }
+  }
+  if (const Result<void> result = migrate_own_directories(sequencers); !result) {
+    return make_error(result.error().code,
+                      "the data of an earlier release needs `tickarena migrate`: {}",
+                      result.error().message);
+  }
   std::unique_ptr<LocalCluster> cluster(new LocalCluster(options, std::move(*directory)));
   for (const LocalNode& node : cluster->get_nodes()) {
     TICKARENA_RETURN_IF_ERROR(cluster->restart_node(node.config.node_id));

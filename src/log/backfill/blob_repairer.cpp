@@ -224,8 +224,7 @@ void BlobRepairer::fetch_file(const BlobKey& key, std::optional<uint64_t> inheri
 
 void BlobRepairer::answer_query(const BlobQuery& query, const BlobExchange::Responder& respond) {
   const BlobSources& sources = partitions_[query.key.partition_id].sources;
-  const bool shares_generation =
-      sources.generation == query.generation && !sources.may_have_foreign_blobs;
+  const bool shares_generation = sources.generation == query.generation;
   const auto send_file = [this, key = query.key, shares_generation, respond](Result<Bytes> file) {
     pb::BlobResponse response;
     if (file) {
@@ -236,8 +235,7 @@ void BlobRepairer::answer_query(const BlobQuery& query, const BlobExchange::Resp
     respond(std::move(response));
   };
   const auto try_quarantine = [this, query, send_file](Result<Bytes> file) {
-    if (file || !query.inherited_generation ||
-        partitions_[query.key.partition_id].sources.may_have_foreign_quarantine) {
+    if (file || !query.inherited_generation) {
       send_file(std::move(file));
       return;
     }

@@ -36,10 +36,6 @@ struct BlobSources {
   /// The other voters: a blob is lost once it is missing on all of them. Without a value, only a
   /// peer's report makes a blob lost.
   std::optional<std::vector<NodeId>> voter_ids;
-  /// True if the local blobs may be of another cluster, and are therefore not served.
-  bool may_have_foreign_blobs = false;
-  /// The same for the quarantined blobs.
-  bool may_have_foreign_quarantine = false;
 };
 
 /// No count includes lost blobs.

@@ -23,42 +23,9 @@ bool CrashVector::has_disk(NodeId node_id) const {
   return entry != elements_.end() && entry->second.disk_id_max != 0;
 }
 
-bool CrashVector::has_unrecorded_disk(NodeId node_id) const {
-  const auto entry = elements_.find(node_id);
-  return entry != elements_.end() && entry->second.disk_id_min == kUnrecordedDiskId;
-}
-
 bool CrashVector::has_replaced_disk(NodeId node_id) const {
   const auto entry = elements_.find(node_id);
   return entry != elements_.end() && entry->second.disk_id_min < entry->second.disk_id_max;
-}
-
-bool CrashVector::has_disjoint_disks(const CrashVector& other) const {
-  size_t disjoint_count = 0;
-  for (const auto& [node_id, element] : elements_) {
-    const auto entry = other.elements_.find(node_id);
-    if (entry == other.elements_.end() || element.disk_id_max == 0 ||
-        entry->second.disk_id_max == 0) {
-      continue;
-    }
-    if ((element.disk_id_min == kUnrecordedDiskId) ==
-            (entry->second.disk_id_min == kUnrecordedDiskId) &&
-        element.disk_id_min <= entry->second.disk_id_max &&
-        entry->second.disk_id_min <= element.disk_id_max) {
-      return false;
-    }
-    ++disjoint_count;
-  }
-  return disjoint_count > 1;
-}
-
-bool CrashVector::has_other_upgraded_disk(NodeId node_id, const CrashVector& other) const {
-  const auto known = elements_.find(node_id);
-  const auto reported = other.elements_.find(node_id);
-  return known != elements_.end() && reported != other.elements_.end() &&
-         reported->second.disk_id_min == kUnrecordedDiskId &&
-         known->second.disk_id_max > kUnrecordedDiskId &&
-         known->second.disk_id_max != reported->second.disk_id_max;
 }
 
 void CrashVector::encode(IncarnationList& list) const {

@@ -10,9 +10,6 @@ namespace tickarena::raft {
 
 using IncarnationList = google::protobuf::RepeatedPtrField<pb::MemberIncarnation>;
 
-/// Stands for the disks of a log that release 0.1.0 wrote, which recorded no disk ids.
-inline constexpr uint64_t kUnrecordedDiskId = 1;
-
 /// A period in which a member has lost nothing that it synced. Every start without a valid restart
 /// marker begins a greater one.
 struct Incarnation {
@@ -36,16 +33,8 @@ class CrashVector {
   [[nodiscard]] Incarnation get_incarnation(NodeId node_id) const;
   /// Returns true if `node_id` is known to have been a member.
   [[nodiscard]] bool has_disk(NodeId node_id) const;
-  /// Returns true if `node_id` was a member under release 0.1.0.
-  [[nodiscard]] bool has_unrecorded_disk(NodeId node_id) const;
   /// Returns true if `node_id` has started on an empty disk more than once.
   [[nodiscard]] bool has_replaced_disk(NodeId node_id) const;
-  /// Returns true if both vectors know disks of several members, and none of them in common. Two
-  /// members with entries of one log share the disks that its first leader knew.
-  [[nodiscard]] bool has_disjoint_disks(const CrashVector& other) const;
-  /// Returns true if `other` shows `node_id` on a disk of release 0.1.0, and this vector shows that
-  /// it has already started on a different disk.
-  [[nodiscard]] bool has_other_upgraded_disk(NodeId node_id, const CrashVector& other) const;
   /// Changes with the content.
   [[nodiscard]] uint64_t get_hash() const { return hash_; }
   void encode(IncarnationList& list) const;

@@ -24,7 +24,6 @@ void DurabilityTracker::begin_write(pb::WalRecord& record, bool is_recovered) {
   }
   state_.committed = std::max(state_.committed, log.get_position(log.get_commit_index()));
   record.set_is_recovered(is_recovered);
-  record.set_predates_upgrade(state_.predates_upgrade);
   if (state_.lost_position != Position{}) {
     encode(state_.lost_position, *record.mutable_lost_position());
   }
@@ -63,9 +62,6 @@ pb::RaftMessage& DurabilityTracker::add_response(NodeId recipient_id,
   message.set_crash_vector_hash(state_.crash_vector.get_hash());
   if (!request.crash_vector().empty()) {
     state_.crash_vector.encode(*message.mutable_crash_vector());
-  }
-  if (!request.entry_digests().empty()) {
-    state_.log.add_digests(message);
   }
   return message;
 }

@@ -85,8 +85,6 @@ void Follower::acknowledge_snapshot(LogIndex index) {
 
 void Follower::acknowledge_entries(NodeId leader_id, const pb::RaftMessage& request,
                                    LogIndex match_index) {
-  // A heartbeat's acknowledgement shows no common entry.
-  state_.predates_upgrade &= !state_.log.contains({state_.term, match_index});
   pb::AppendResponse& response =
       *durability_.add_response(leader_id, request).mutable_append_response();
   response.set_match_index(std::max(match_index, state_.log.get_commit_index()).value);

@@ -27,9 +27,6 @@ HostedPartition::HostedPartition(HostContext& host, PartitionId partition_id,
       file_(std::move(stored.file)),
       pinned_sequence_(stored.pinned_sequence) {
   if (stored.log) {
-    has_unfinished_creation_ =
-        stored.has_version_1_record && std::max({stored.log->log.get_last(), stored.log->committed,
-                                                 stored.log->lost_position}) == Position{};
     create_member(std::move(*stored.log));
   }
 }
@@ -41,7 +38,6 @@ void HostedPartition::create_member(StoredLog stored) {
   member_.emplace(host_.raft_context, host_.options, partition_id_, host_.node_id,
                   std::move(stored), file_.tombstone);
   member_->set_desired_voters(desired_ids_);
-  member_->set_upgraded(is_upgraded_);
   on_disk_changed();
 }
 
@@ -255,7 +251,6 @@ void HostedPartition::remove_member() {
   // No backfill may read a banned incarnation's data, so its quarantine has no valid generation.
   const uint64_t generation =
       is_banned ? uint64_t{UINT32_MAX} + file_.removal_count : get_generation(member_->get_term());
-  const bool has_unverified_origin = member_->get_status().has_unverified_origin;
   member_.reset();
   staged_.reset();
   needs_commit_record_ = is_log_oversized_ = has_log_conflict_ = false;
@@ -276,7 +271,7 @@ void HostedPartition::remove_member() {
     return;
   }
   is_quarantining_ = true;
-  provider_->abandon_state_machine(partition_id_, generation, has_unverified_origin, [this] {
+  provider_->abandon_state_machine(partition_id_, generation, [this] {
     is_quarantining_ = false;
     mark_dirty();
   });

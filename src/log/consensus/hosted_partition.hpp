@@ -43,8 +43,7 @@ class HostedPartition {
   /// Removes the stored data of a former member, because a crash may have interrupted that.
   void repeat_removal();
   void set_log_id(LogId log_id, PartitionPhase phase);
-  void set_upgraded(bool is_upgraded);
-  void create_empty_member(const std::vector<NodeId>& initial_node_ids);
+  void create_empty_member();
   void create(const std::vector<NodeId>& initial_node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids);
   Result<LogIndex> propose(Bytes payload);
@@ -72,9 +71,6 @@ class HostedPartition {
   /// Answers the recovery request `message` from the tombstone, if any, and changes no state.
   void answer_without_member(NodeId sender_id, const pb::RaftMessage& message,
                              bool has_foreign_data);
-  [[nodiscard]] bool has_foreign_origin(NodeId sender_id, const pb::RaftMessage& message) const {
-    return member_ && member_->has_foreign_origin(sender_id, message);
-  }
   void on_peer_changed(NodeId node_id);
   void on_disk_changed();
   void mark_dirty();
@@ -146,11 +142,8 @@ class HostedPartition {
   LogId assigned_log_id_;
   bool is_pending_ = false;
   bool is_established_ = false;
-  bool is_upgraded_ = false;
   /// See RaftMessage.promised_generation. Outlives `member_`, which a new generation replaces.
   uint64_t promised_generation_ = 0;
-  /// True if an earlier release left this member waiting for its first entry.
-  bool has_unfinished_creation_ = false;
   /// True if the member has data of a log other than the established one. It is out of service.
   bool has_log_conflict_ = false;
   std::optional<RaftMember> member_;

@@ -36,17 +36,7 @@ void HostedPartition::set_log_id(LogId log_id, PartitionPhase phase) {
   }
 }
 
-void HostedPartition::set_upgraded(bool is_upgraded) {
-  is_upgraded_ = is_upgraded;
-  if (member_) {
-    member_->set_upgraded(is_upgraded);
-  }
-}
-
-void HostedPartition::create_empty_member(const std::vector<NodeId>& initial_node_ids) {
-  if (has_unfinished_creation_) {
-    create(initial_node_ids);
-  }
+void HostedPartition::create_empty_member() {
   if (std::ranges::count(desired_ids_, host_.node_id) > 0) {
     join_log(assigned_log_id_);
   }

@@ -41,9 +41,6 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
         wal_(std::move(store.wal)),
         write_start_time_(transport_.get_time()) {
     for (auto& [partition_id, stored] : store.partitions) {
-      if (stored.log && stored.log->log.get_last_index() != LogIndex{}) {
-        guard_.record_stored_log(partition_id);
-      }
       partitions_.try_emplace(partition_id, context_, partition_id, std::move(stored));
     }
     network.add_handler(Channel::kConsensus, *this);
@@ -63,21 +60,14 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   }
 
   [[nodiscard]] ClusterHistoryId get_history_id() const override {
-    return guard_.get_reported_history_id();
-  }
-
-  void set_upgraded_nodes(ClusterHistoryId history_id,
-                          std::span<const uint32_t> node_ids) override {
-    guard_.set_upgraded_nodes(history_id, node_ids);
+    return guard_.get_identity().history_id;
   }
 
   void observe_history(ClusterHistoryId history_id, bool is_current) override {
     if (is_current) {
-      guard_.set_current_history(history_id);
       is_history_superseded_ = !are_histories_compatible(history_id, get_history_id());
     }
-    if (guard_.can_adopt(history_id)) {
-      guard_.offer_history(history_id, get_statuses());
+    if (guard_.adopt_history(history_id)) {
       context_.markers.set_history_id(get_history_id());
     }
   }
@@ -99,13 +89,8 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     }
   }
 
-  void set_upgraded(PartitionId partition_id, bool is_upgraded) override {
-    get_partition(partition_id).set_upgraded(is_upgraded);
-  }
-
-  void create_empty_member(PartitionId partition_id,
-                           const std::vector<NodeId>& initial_node_ids) override {
-    get_partition(partition_id).create_empty_member(initial_node_ids);
+  void create_empty_member(PartitionId partition_id) override {
+    get_partition(partition_id).create_empty_member();
   }
 
   void create_partition(PartitionId partition_id,
@@ -270,37 +255,16 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
         apply_if_leading(partition);
       }
     }
-    // An empty directory becomes unidentified only with a member: its node may be a new one.
-    if (!is_foreign && !is_unconfirmed && get_history_id() == kNoHistory &&
-        received_batch_.cluster_history_id() == kUnidentifiedHistory.value &&
-        !get_statuses().empty()) {
-      observe_history(kUnidentifiedHistory, /*is_current=*/false);
-    }
-  }
-
-  /// Compares the local logs with those that `node_id` describes in `received_batch_`.
-  void compare_origins(NodeId node_id) {
-    for (const pb::RaftMessage& message : received_batch_.messages()) {
-      const auto entry = partitions_.find({message.partition_id()});
-      if (entry != partitions_.end() && entry->second.has_foreign_origin(node_id, message)) {
-        guard_.mark_foreign_peer(node_id);
-      } else if (message.has_entries() && !message.crash_vector().empty()) {
-        guard_.record_matching_log(node_id, {message.partition_id()});
-      }
-    }
   }
 
   /// Returns false if `node_id`, which sent `received_batch_`, has data of another history.
   bool check_sender(NodeId node_id) {
     const ClusterHistoryId history_id{received_batch_.cluster_history_id()};
-    if (history_id == kUnidentifiedHistory || get_history_id() == kUnidentifiedHistory) {
-      compare_origins(node_id);
-    }
-    if (!guard_.admit_peer(node_id, history_id, received_batch_.is_recipient_foreign())) {
+    if (!guard_.admit_peer(node_id, history_id)) {
       network_.restrict_link(node_id);
       return false;
     }
-    if (received_batch_.is_history_confirmed() && is_identified(history_id)) {
+    if (received_batch_.is_history_confirmed()) {
       observe_history(history_id, /*is_current=*/false);
     }
     return true;

@@ -24,8 +24,8 @@ class LogHost : public HistoryStore {
   using ReadIndexCallback = std::function<void(Result<void>)>;
 
   /// Reads the WAL and the snapshots in the directory "log", blocking. Damaged data is not an
-  /// error, because peers repair it; an unknown format version, an unusable directory or that of
-  /// another node is.
+  /// error, because peers repair it; an unknown format version, an unusable directory, that of
+  /// another node or one that needs `tickarena migrate` is.
   static Result<std::unique_ptr<LogHost>> open(Environment& environment, PeerNetwork& network,
                                                const LogOptions& options = {});
 
@@ -46,14 +46,9 @@ class LogHost : public HistoryStore {
   /// Names the log of `partition_id`. A local member of another log is removed if it has no
   /// payloads, and is otherwise out of service. Call it for every partition of every map.
   virtual void set_log_id(PartitionId partition_id, LogId log_id, PartitionPhase phase) = 0;
-  /// Takes PartitionEntry.is_upgraded. If it is true, logs that all predate the upgrade need a
-  /// forced recovery.
-  virtual void set_upgraded(PartitionId partition_id, bool is_upgraded) = 0;
   /// For a partition of which no running node has a log: makes a desired voter a member, which
-  /// reports that and accepts force_recovery(), but never starts the log by itself. Only a creation
-  /// on `initial_node_ids` that an earlier release left unfinished continues.
-  virtual void create_empty_member(PartitionId partition_id,
-                                   const std::vector<NodeId>& initial_node_ids) = 0;
+  /// reports that and accepts force_recovery(), but never starts the log by itself.
+  virtual void create_empty_member(PartitionId partition_id) = 0;
   /// Starts the log of `partition_id`. `initial_node_ids` must be the same on every node and in
   /// every call for one LogId. Idempotent and cheap: call it for every pending partition of a map.
   /// It has an effect only on an initial member that holds no state for the partition; all initial

@@ -7,7 +7,7 @@
 namespace tickarena {
 
 struct LogOptions {
-  /// After an upgrade, a partition with fewer voters adds its desired ones before it serves.
+  /// After a migration, a partition with fewer voters adds its desired ones before it serves.
   size_t replication_factor = 3;
   /// Size of one WAL segment file; a multiple of 4,096 and at least 16,384.
   size_t segment_bytes = size_t{8} << 20;

@@ -17,11 +17,9 @@ constexpr std::string_view kFilePrefix = "partition-";
 constexpr const char* kUnreadableSuffix = ".unreadable";
 
 using PartitionMap = std::map<PartitionId, StoredPartition>;
-/// Gets null for a batch or file of format version 1.
-using IdentityVisitor = std::function<void(const pb::StoreIdentity*)>;
 
 Result<void> decode_partition_file(ByteView content, PartitionMap& partitions,
-                                   const IdentityVisitor& visit_identity) {
+                                   IdentityReader& identities) {
   ByteReader reader(content);
   const auto checksum = reader.read<uint64_t>();
   if (checksum != hash_bytes(reader.get_remaining())) {
@@ -43,19 +41,18 @@ Result<void> decode_partition_file(ByteView content, PartitionMap& partitions,
   StoredPartition& partition = partitions[PartitionId{header.partition_id()}];
   partition.file = {header.removal_count(), Term{header.term()}, decode(header.tombstone())};
   partition.file.log_id = {header.log_id()};
-  visit_identity(header.has_identity() ? &header.identity() : nullptr);
+  identities.add_identity(header.has_identity() ? &header.identity() : nullptr);
   if (header.has_snapshot()) {
     partition.file.snapshot = std::make_shared<Snapshot>(
         Snapshot{decode(header.snapshot()), Bytes(reader.get_remaining())});
-    partition.log =
-        StoredLog{.term = partition.file.term, .predates_upgrade = !header.has_identity()};
+    partition.log = StoredLog{.term = partition.file.term};
     partition.log->log.install_snapshot(partition.file.snapshot, 0);
   }
   return {};
 }
 
 Result<void> read_partition_files(FileSystem& file_system, bool is_read_only,
-                                  PartitionMap& partitions, const IdentityVisitor& visit_identity) {
+                                  PartitionMap& partitions, IdentityReader& identities) {
   const auto names = file_system.list_directory(kDirectory);
   TICKARENA_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
@@ -74,7 +71,7 @@ Result<void> read_partition_files(FileSystem& file_system, bool is_read_only,
       TICKARENA_RETURN_IF_ERROR(file_system.rename_file(path, path + kUnreadableSuffix));
       continue;
     }
-    if (const auto result = decode_partition_file(**content, partitions, visit_identity); !result) {
+    if (const auto result = decode_partition_file(**content, partitions, identities); !result) {
       if (result.error().code != ErrorCode::kCorruptData) {
         return make_error(result.error().code, "{}: {}", path, result.error().message);
       }
@@ -106,7 +103,6 @@ void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& pa
   }
   stored.term = std::max(stored.term, term);
   stored.lost_position = decode(record.lost_position());
-  stored.predates_upgrade = record.predates_upgrade();
   stored.promised_generation = record.promised_generation();
   stored.was_recovered |= record.is_recovered();
   stored.crash_vector.merge(CrashVector(record.crash_vector()));
@@ -114,6 +110,9 @@ void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& pa
 
   const Position previous = decode(record.previous());
   const LogIndex last_index{previous.index.value + record.entries_size()};
+  if (record.is_migration()) {
+    stored.migrated_position = previous;
+  }
   if (record.is_complete()) {
     partition.has_lost_snapshot = previous.index > stored.log.get_snapshot_index();
   }
@@ -147,21 +146,18 @@ void finish_replays(PartitionMap& partitions) {
   }
 }
 
-Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions,
-                                     const IdentityVisitor& visit_identity) {
-  return [&partitions, visit_identity, batch = pb::WalBatch()](uint64_t sequence,
-                                                               ByteView bytes) mutable {
+Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions, IdentityReader& identities) {
+  return [&partitions, &identities, batch = pb::WalBatch()](uint64_t sequence,
+                                                            ByteView bytes) mutable {
     if (!batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return;
     }
     if (!bytes.empty()) {
-      visit_identity(batch.has_identity() ? &batch.identity() : nullptr);
+      identities.add_identity(batch.has_identity() ? &batch.identity() : nullptr);
     }
     for (pb::WalRecord& record : *batch.mutable_records()) {
       StoredPartition& partition = partitions[PartitionId{record.partition_id()}];
-      record.set_predates_upgrade(record.predates_upgrade() || !batch.has_identity());
       replay_record(sequence, record, partition);
-      partition.has_version_1_record |= !batch.has_identity();
     }
   };
 }
@@ -228,29 +224,26 @@ Result<void> write_file(FileSystem& file_system, const std::string& directory,
 Result<LogStore> open_log_store(Environment& environment, const LogOptions& options,
                                 const StoreIdentity& owner) {
   LogStore store{RestartMarkerTable(environment.get_runtime_memory()), owner};
-  std::optional<Result<void>> ownership;
-  bool has_version_1_data = false;
-  const auto visit_identity = [&](const pb::StoreIdentity* stored) {
-    if (stored == nullptr) {
-      has_version_1_data = true;
-    } else if (!ownership || *ownership) {
-      ownership = merge_identity(*stored, store.identity);
+  IdentityReader identities(owner);
+  const auto check_identity = [&]() -> Result<void> {
+    if (identities.is_unstamped() && !store.partitions.empty()) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "node.data_directory has data of an earlier release that names no cluster "
+                        "history; stop all sequencers and run `tickarena migrate`, or, if the "
+                        "cluster was migrated without this node, start it on an empty directory");
     }
+    return identities.get_identity().map([&](const auto& identity) { store.identity = identity; });
   };
   TICKARENA_RETURN_IF_ERROR(read_partition_files(environment.get_file_system(),
                                                  /*is_read_only=*/false, store.partitions,
-                                                 visit_identity));
+                                                 identities));
   auto wal = Wal::open(environment,
                        {.directory = kDirectory,
                         .segment_bytes = options.segment_bytes,
                         .recycled_bytes_max = options.wal_bytes_target + 4 * options.segment_bytes},
-                       make_batch_visitor(store.partitions, visit_identity),
-                       [&] { return ownership.value_or(Result<void>()); });
+                       make_batch_visitor(store.partitions, identities), check_identity);
   TICKARENA_RETURN_IF_ERROR(wal);
   store.wal = std::move(*wal);
-  if (has_version_1_data && store.identity.history_id == kNoHistory && !store.partitions.empty()) {
-    store.identity.history_id = kUnidentifiedHistory;
-  }
   finish_replays(store.partitions);
   for (auto& [partition_id, partition] : store.partitions) {
     if (partition.log) {
@@ -264,15 +257,27 @@ Result<LogStore> open_log_store(Environment& environment, const LogOptions& opti
   return store;
 }
 
-Result<PartitionMap> read_stored_partitions(FileSystem& file_system) {
+Result<StoredLogs> read_stored_logs(FileSystem& file_system) {
   PartitionMap partitions;
-  const auto ignore_identity = [](const pb::StoreIdentity* /*identity*/) {};
+  IdentityReader identities(StoreIdentity{});
   TICKARENA_RETURN_IF_ERROR(
-      read_partition_files(file_system, /*is_read_only=*/true, partitions, ignore_identity));
+      read_partition_files(file_system, /*is_read_only=*/true, partitions, identities));
   TICKARENA_RETURN_IF_ERROR(
-      Wal::read_batches(file_system, kDirectory, make_batch_visitor(partitions, ignore_identity)));
+      Wal::read_batches(file_system, kDirectory, make_batch_visitor(partitions, identities)));
+  TICKARENA_RETURN_IF_ERROR(identities.get_identity());
   finish_replays(partitions);
-  return partitions;
+  return StoredLogs{*identities.get_identity(), identities.is_unstamped() && !partitions.empty(),
+                    std::move(partitions)};
+}
+
+Result<PartitionMap> read_stored_partitions(FileSystem& file_system) {
+  return read_stored_logs(file_system).map([](StoredLogs logs) {
+    return std::move(logs.partitions);
+  });
+}
+
+Result<void> append_offline_batch(FileSystem& file_system, const pb::WalBatch& batch) {
+  return Wal::append_segment(file_system, kDirectory, batch.SerializeAsString());
 }
 
 Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,

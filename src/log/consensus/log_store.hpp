@@ -31,8 +31,6 @@ struct StoredPartition {
   std::optional<uint64_t> pinned_sequence;
   /// True if the WAL continues a snapshot that the file lacks.
   bool has_lost_snapshot = false;
-  /// True if a WAL batch of format version 1 has a record of the partition.
-  bool has_version_1_record = false;
 };
 
 struct LogStore {
@@ -44,13 +42,23 @@ struct LogStore {
 
 /// Reads the partition files and replays the WAL, blocking. Damage yields the longest log that the
 /// intact records connect to the snapshot, which is a state that the member once had. Voids each
-/// restart marker that the disk does not reach. Fails with kConflict, and writes nothing, if the
-/// directory is not that of `owner`.
+/// restart marker that the disk does not reach. Fails, and writes nothing, if the
+/// directory is not that of `owner` or needs a migration.
 Result<LogStore> open_log_store(Environment& environment, const LogOptions& options,
                                 const StoreIdentity& owner);
 
-/// Returns the partitions as open_log_store() does, but changes no file.
+struct StoredLogs {
+  /// Its `node_id` is 0 if the directory has only data of format version 1.
+  StoreIdentity identity;
+  bool needs_migration = false;
+  std::map<PartitionId, StoredPartition> partitions;
+};
+
+/// Reads the directory of any node as open_log_store() does, but changes no file.
+Result<StoredLogs> read_stored_logs(FileSystem& file_system);
 Result<std::map<PartitionId, StoredPartition>> read_stored_partitions(FileSystem& file_system);
+/// Adds `batch` to the WAL of a stopped node, atomically and durably.
+Result<void> append_offline_batch(FileSystem& file_system, const pb::WalBatch& batch);
 
 /// Replaces the file of `partition_id` durably, blocking.
 Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,

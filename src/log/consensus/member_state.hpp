@@ -52,8 +52,8 @@ struct StoredLog {
   LogId log_id;
   /// True if this start skipped a WAL segment, which may hold any later entry.
   bool has_unreadable_segment = false;
-  /// See WalRecord.predates_upgrade.
-  bool predates_upgrade = false;
+  /// The end of the log in the record with WalRecord.is_migration.
+  std::optional<Position> migrated_position;
   /// See RaftMessage.promised_generation.
   uint64_t promised_generation = 0;
 
@@ -81,8 +81,6 @@ struct MemberState : StoredLog {
   std::vector<NodeId> desired_ids;
   LogIndex applied_index;
   bool is_backfilled = false;
-  /// See LogHost::set_upgraded().
-  bool is_partition_upgraded = false;
 
   /// Returns a message of this member's partition, term and round, without a body.
   [[nodiscard]] pb::RaftMessage make_message() const {
@@ -93,7 +91,6 @@ struct MemberState : StoredLog {
     message.set_loss_count(incarnation.loss_count);
     message.set_log_id(log_id.value);
     message.set_has_entries(log.get_last_index() != LogIndex{});
-    message.set_predates_upgrade(predates_upgrade);
     message.set_promised_generation(get_pending_promise());
     return message;
   }

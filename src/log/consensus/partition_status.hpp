@@ -96,9 +96,6 @@ struct PartitionStatus {
   Term snapshot_term;
   /// False if the log holds only configurations.
   bool has_payloads = false;
-  /// True if release 0.1.0 stored the log, and no leader's log has matched it since. The member's
-  /// data may be of another cluster.
-  bool has_unverified_origin = false;
   /// See PartitionPhase::kPending.
   bool is_pending = false;
   /// True if the member has applied all that its leader last reported as committed.

@@ -71,8 +71,7 @@ void PeerTransport::send_batch(NodeId node_id, pb::RaftBatch& batch, Lane lane) 
   batch.set_is_unavailable(!is_available_);
   batch.set_leadership_penalty(static_cast<uint32_t>(penalty_));
   batch.set_has_slow_disk(has_slow_disk_);
-  batch.set_cluster_history_id(guard_.get_reported_history_id().value);
-  batch.set_is_recipient_foreign(guard_.is_foreign_peer(node_id));
+  batch.set_cluster_history_id(guard_.get_identity().history_id.value);
   batch.set_is_history_confirmed(is_history_confirmed_);
   network_.send(node_id, Channel::kConsensus, batch, lane);
 }

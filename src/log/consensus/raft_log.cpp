@@ -12,7 +12,6 @@ constexpr size_t kEntryOverheadBytes = 64;
 /// A sequencer's entry begins with a clock reading, so this prefix tells entries apart.
 constexpr size_t kDigestBytesMax = 4096;
 constexpr size_t kTermEndCountMax = 8;
-constexpr size_t kSampleCountMax = 8;
 
 }  // namespace
 
@@ -69,29 +68,6 @@ std::optional<EntryDigest> RaftLog::find_digest(LogIndex index) const {
     return EntryDigest{term, index, snapshot_->metadata.payload_hash};
   }
   return std::nullopt;
-}
-
-void RaftLog::add_digests(pb::RaftMessage& message) const {
-  std::set<LogIndex> indexes{commit_index_, get_last_index()};
-  for (auto entry = configurations_.begin();
-       entry != configurations_.end() && indexes.size() < kSampleCountMax; ++entry) {
-    indexes.insert(entry->first.next());
-  }
-  for (const LogIndex index : indexes) {
-    if (const std::optional<EntryDigest> digest = find_digest(index)) {
-      pb::EntryDigest& sample = *message.add_entry_digests();
-      encode(get_position(index), *sample.mutable_position());
-      sample.set_payload_hash(digest->payload_hash);
-    }
-  }
-}
-
-bool RaftLog::contradicts_digests(const pb::RaftMessage& message) const {
-  return std::ranges::any_of(message.entry_digests(), [&](const pb::EntryDigest& sample) {
-    const Position position = decode(sample.position());
-    const std::optional<EntryDigest> digest = find_digest(position.index);
-    return digest && digest->term == position.term && digest->payload_hash != sample.payload_hash();
-  });
 }
 
 std::vector<EntryDigest> RaftLog::find_term_ends() const {

@@ -49,10 +49,6 @@ class RaftLog {
   /// Returns nothing unless the log contains `index`, and an entry or the snapshot yields the hash
   /// of a payload of its term at or before it.
   [[nodiscard]] std::optional<EntryDigest> find_digest(LogIndex index) const;
-  /// Adds the digests of a few entries that a peer is likely to hold too.
-  void add_digests(pb::RaftMessage& message) const;
-  /// Returns true if this log has another payload at the term and index of a digest in `message`.
-  [[nodiscard]] bool contradicts_digests(const pb::RaftMessage& message) const;
   /// Returns the last entries of the recent terms that a committed term of the same generation
   /// follows.
   [[nodiscard]] std::vector<EntryDigest> find_term_ends() const;

@@ -138,30 +138,6 @@ void RaftMember::adopt_term(Term term) {
   forget_leader(state_.options.heartbeat_interval);
 }
 
-bool RaftMember::has_foreign_origin(NodeId sender_id, const pb::RaftMessage& message) const {
-  if (!message.has_entries() || state_.log.get_last_index() == LogIndex{}) {
-    return false;
-  }
-  const CrashVector crash_vector(message.crash_vector());
-  // A member that was declared lost quarantines its log, whatever its origin.
-  const bool is_sender_banned =
-      state_.crash_vector.get_incarnation(sender_id).loss_count > message.loss_count() &&
-      get_generation(Term{message.term()}) <= get_generation(state_.term);
-  const bool is_banned =
-      !recovery_.has_floor() && !is_identified(state_.context.get_history_id()) &&
-      crash_vector.get_incarnation(state_.node_id).loss_count > state_.incarnation.loss_count;
-  if (is_sender_banned || is_banned) {
-    return false;
-  }
-  if (message.log_id() == state_.log_id.value && state_.log.contradicts_digests(message)) {
-    return true;
-  }
-  // Nothing else shows the origin of a log of release 0.1.0, so each member may bring only one.
-  return state_.crash_vector.has_disjoint_disks(crash_vector) ||
-         (is_identified(state_.context.get_history_id()) &&
-          state_.crash_vector.has_other_upgraded_disk(sender_id, crash_vector));
-}
-
 void RaftMember::discard_log() {
   if (!removal_) {
     record_coverage("log.creation_superseded");
@@ -313,7 +289,7 @@ Configuration RaftMember::make_first_configuration() const {
   const auto is_present = [&](NodeId node_id) {
     return configuration.is_voter(node_id) || state_.context.is_alive(node_id);
   };
-  if (state_.context.get_history_id() == kUnidentifiedHistory &&
+  if (state_.migrated_position == state_.log.get_last() &&
       configuration.voter_ids.size() < state_.desired_ids.size() &&
       (configuration.voter_ids.size() < state_.options.replication_factor ||
        std::ranges::all_of(state_.desired_ids, is_present))) {
@@ -331,23 +307,11 @@ void RaftMember::become_leader(const Configuration& configuration) {
   spdlog::info("Partition {}: leading term {}", state_.partition_id, state_.term);
   election_.on_leader_found();
   forced_recovery_.cancel_request();
-  state_.predates_upgrade = false;
   leadership_.emplace(state_, configuration);
 }
 
-bool RaftMember::has_unverified_origin() const {
-  return state_.predates_upgrade && state_.crash_vector.has_unrecorded_disk(state_.node_id);
-}
-
-bool RaftMember::has_unverified_generation(NodeId sender_id, const pb::RaftMessage& message) const {
-  return message.predates_upgrade() && state_.log.get_last() != Position{} &&
-         (message.has_recovery_request() || message.has_recovery_response()) &&
-         CrashVector(message.crash_vector()).has_unrecorded_disk(sender_id);
-}
-
 bool RaftMember::admit_message(NodeId sender_id, const pb::RaftMessage& message) {
-  if (const Term term{message.term()}; get_generation(term) > get_generation(state_.term) &&
-                                       !has_unverified_generation(sender_id, message)) {
+  if (const Term term{message.term()}; get_generation(term) > get_generation(state_.term)) {
     // A majority that still works was abandoned by mistake, and may hold acknowledged entries.
     const Configuration& configuration = state_.log.get_configuration();
     has_rival_generation_ |=
@@ -515,8 +479,7 @@ void RaftMember::handle_recovery_request(NodeId sender_id, const pb::RaftMessage
     response.set_planned_generation(forced_recovery_.compute_generation());
   }
   const RaftLog& log = state_.log;
-  // Another cluster's log must not remove this cluster's members.
-  if (log.get_commit_index() > LogIndex{0} && !has_unverified_origin() &&
+  if (log.get_commit_index() > LogIndex{0} &&
       !log.is_member_since(log.get_commit_index(), sender_id)) {
     encode(log.get_metadata(log.get_commit_index()),
            *durability_.add_response(sender_id, message).mutable_removal());
@@ -570,7 +533,6 @@ PartitionStatus RaftMember::get_status() const {
                          .applied_index = state_.applied_index,
                          .snapshot_index = log.get_snapshot_index(),
                          .has_payloads = log.has_payloads()};
-  status.has_unverified_origin = has_unverified_origin();
   if (follower_.get_leader_id()) {
     status.leader_commit_index = follower_.get_leader_commit_index();
   }
@@ -619,17 +581,6 @@ std::string RaftMember::find_problem() const {
       }
       return fmt::format("nodes [{}] have lost their logs; see `tickarena log force-recovery`",
                          fmt::join(node_ids, ", "));
-    }
-    if (recovery_.lacks_upgraded_log() && recovery_.find_missing_voters().empty()) {
-      return "the members' data directories are of another cluster or from before the upgrade; "
-             "start them on their current ones, or see `tickarena log force-recovery`";
-    }
-    if (const std::optional<NodeId> node_id = recovery_.find_unconfirmed_upgrade()) {
-      return fmt::format(
-          "only node {0} has the last committed entries of release 0.1.0; if its data directory is "
-          "of another cluster, start node {0} on an empty one, and otherwise see `tickarena log "
-          "force-recovery`",
-          *node_id);
     }
     const NodeSet missing_ids = recovery_.find_missing_voters();
     if (missing_ids.empty() && !has_leader() && recovery_.lacks_every_log()) {

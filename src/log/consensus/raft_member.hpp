@@ -54,14 +54,11 @@ class RaftMember {
   /// Adopts a local or received `snapshot` once it is durable.
   void install_snapshot(SharedSnapshot snapshot);
 
-  /// Returns true if `message` shows that its sender's entries stem from other disks than these.
-  [[nodiscard]] bool has_foreign_origin(NodeId sender_id, const pb::RaftMessage& message) const;
   /// Ends this member, whose log has no payloads, because its partition was created again.
   void discard_log();
 
   void set_initial_voters(const NodeSet& node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids) { state_.desired_ids = node_ids; }
-  void set_upgraded(bool is_upgraded) { state_.is_partition_upgraded = is_upgraded; }
   void set_promised_generation(uint64_t generation) { state_.promised_generation = generation; }
   void set_applied_state(LogIndex applied_index, bool is_backfilled);
   /// An unavailable member gives up leadership and ignores all messages.
@@ -95,10 +92,6 @@ class RaftMember {
   [[nodiscard]] PartitionStatus get_status() const;
 
  private:
-  /// Returns true if the generation of `message` may be that of another cluster of release 0.1.0.
-  /// It ends the local log only once one of its members has recovered and campaigns.
-  [[nodiscard]] bool has_unverified_generation(NodeId sender_id,
-                                               const pb::RaftMessage& message) const;
   /// Returns false if the generation or an incarnation in `message` forbids handling it.
   bool admit_message(NodeId sender_id, const pb::RaftMessage& message);
   void handle_response(NodeId sender_id, const pb::RaftMessage& message);
@@ -124,8 +117,6 @@ class RaftMember {
   void forget_leader(Duration election_delay);
   void resign(NodeId successor_id);
   [[nodiscard]] bool can_campaign() const;
-  /// Returns true if release 0.1.0 wrote the log, and no leader has continued it since.
-  [[nodiscard]] bool has_unverified_origin() const;
   Instant poll_role();
   Instant poll_election();
   /// Returns the first entry of an elected leader's term.

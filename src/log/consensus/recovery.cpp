@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.hpp"
-#include "base/random.hpp"
 
 namespace tickarena::raft {
 namespace {
@@ -16,16 +15,7 @@ constexpr Position kUnknownLostPosition{Term{UINT64_MAX}};
 Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
     : state_(state), tombstone_(std::move(tombstone)) {
   if (state_.crash_vector.get_incarnation(state_.node_id) == Incarnation{}) {
-    uint64_t disk_id = state_.context.generate_random();
-    if (state_.log.get_last_index() != LogIndex{} &&
-        state_.context.get_history_id() == kUnidentifiedHistory) {
-      for (const NodeId node_id : state_.log.get_configuration().get_members()) {
-        state_.crash_vector.record_empty_disk(node_id, kUnrecordedDiskId);
-      }
-      // A start that is interrupted before its first write must yield the same id again.
-      disk_id = mix_bits(mix_bits(state_.term.value) + state_.log.get_last_index().value) | 2;
-    }
-    state_.crash_vector.record_empty_disk(state_.node_id, disk_id);
+    state_.crash_vector.record_empty_disk(state_.node_id, state_.context.generate_random());
   }
   if (state_.marker) {
     state_.incarnation = state_.marker->incarnation;
@@ -122,8 +112,7 @@ Recovery::Answer Recovery::make_own_answer() const {
           .is_intact = is_complete_ || state_.marker.has_value(),
           .has_recovered_on_disk = is_complete_ || state_.was_recovered,
           .has_log = !is_behind_tombstone,
-          .lost_position = has_unknown_gap ? kUnknownLostPosition : state_.lost_position,
-          .predates_upgrade = state_.predates_upgrade};
+          .lost_position = has_unknown_gap ? kUnknownLostPosition : state_.lost_position};
 }
 
 void Recovery::fill_response(NodeId recipient_id, pb::RecoveryResponse& response) const {
@@ -225,11 +214,7 @@ NodeSet Recovery::find_wiped_majority() const {
       return true;
     }
     // An empty log alone may only have missed every entry.
-    const bool may_have_missed_creation = answer->predates_upgrade &&
-                                          best.committed == Position{} &&
-                                          state_.crash_vector.has_unrecorded_disk(node_id);
     const bool is_wiped = !has_entries(node_id) && !answer->has_recovered_on_disk &&
-                          !may_have_missed_creation &&
                           state_.crash_vector.has_replaced_disk(node_id);
     // A voter answers from a tombstone, or from nothing, until it has joined again.
     const bool has_lost_member =
@@ -247,40 +232,6 @@ bool Recovery::has_unreadable_segment() const {
   return state_.has_unreadable_segment || std::ranges::any_of(answers_, [](const auto& entry) {
            return entry.second.lost_position == kUnknownLostPosition;
          });
-}
-
-std::optional<NodeId> Recovery::find_unconfirmed_upgrade() const {
-  std::map<NodeId, Answer> answers = answers_;
-  std::erase_if(answers,
-                [&](const auto& entry) { return !state_.rounds.is_countable(entry.second.round); });
-  answers[state_.node_id] = make_own_answer();
-  const auto best =
-      std::ranges::max_element(answers, {}, [](const auto& entry) { return entry.second.last; });
-  const Answer& claim = best->second;
-  if (!claim.has_log || claim.has_recovered_on_disk || claim.configuration.is_joint() ||
-      !state_.crash_vector.has_unrecorded_disk(best->first)) {
-    return std::nullopt;
-  }
-  const auto contradicts_claim = [&](NodeId node_id) {
-    const auto answer = answers.find(node_id);
-    return answer != answers.end() && answer->second.last != Position{} &&
-           std::max(answer->second.last, answer->second.committed) < claim.committed;
-  };
-  const bool is_unconfirmed =
-      std::ranges::count_if(claim.configuration.get_members(), contradicts_claim) > 1 &&
-      !claim.configuration.has_quorum(std::not_fn(contradicts_claim));
-  return is_unconfirmed ? std::optional(best->first) : std::nullopt;
-}
-
-bool Recovery::lacks_upgraded_log() const {
-  const Answer best = select_best_answer(true);
-  // A member can crash between storing a leader's snapshot and clearing `predates_upgrade`.
-  const auto confirms_best_log = [&](const auto& entry) {
-    return entry.second.last == best.last && !entry.second.predates_upgrade &&
-           state_.rounds.is_countable(entry.second.round);
-  };
-  return state_.is_partition_upgraded && best.predates_upgrade &&
-         (best.last == Position{} || std::ranges::none_of(answers_, confirms_best_log));
 }
 
 bool Recovery::lacks_every_log() const {
@@ -349,7 +300,6 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .has_foreign_data = response.has_foreign_data(),
                        .lost_position = decode(response.lost_position()),
                        .has_known_history = response.has_known_history(),
-                       .predates_upgrade = message.predates_upgrade(),
                        .planned_generation = response.planned_generation(),
                        .peer_planned_generation = response.peer_planned_generation(),
                        .promised_generation = message.promised_generation()};
@@ -388,20 +338,10 @@ std::optional<Term> Recovery::evaluate_answers() {
     record_coverage("recovery.majority_wiped");
     return std::nullopt;
   }
-  if (find_unconfirmed_upgrade() || lacks_upgraded_log()) {
-    return std::nullopt;
-  }
 
   Position floor = make_own_answer().committed;
   Term term = state_.term;
   for (const auto& [node_id, answer] : answers_) {
-    // See RaftMember::has_unverified_generation(). This log must not take a term of that one.
-    if (get_generation(answer.term) > get_generation(state_.term)) {
-      if (state_.rounds.is_countable(answer.round)) {
-        return std::nullopt;
-      }
-      continue;
-    }
     term = std::max(term, answer.term);
     if (state_.marker) {
       continue;
@@ -466,9 +406,6 @@ Instant Recovery::send_requests(uint64_t planned_generation) {
     pb::RecoveryRequest& request = *message.mutable_recovery_request();
     request.set_planned_generation(planned_generation);
     state_.crash_vector.encode(*message.mutable_crash_vector());
-    if (state_.context.get_history_id() == kUnidentifiedHistory) {
-      state_.log.add_digests(message);
-    }
     if (best.configuration.is_member(node_id)) {
       encode(best.last, *request.mutable_membership_position());
     }

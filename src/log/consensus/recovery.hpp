@@ -29,7 +29,6 @@ class Recovery {
     bool has_foreign_data = false;
     Position lost_position;
     bool has_known_history = false;
-    bool predates_upgrade = false;
     uint64_t planned_generation = 0;
     uint64_t peer_planned_generation = 0;
     uint64_t promised_generation = 0;
@@ -56,11 +55,6 @@ class Recovery {
   [[nodiscard]] NodeSet find_wiped_majority() const;
   /// Returns true if this member or a responder has skipped a WAL segment.
   [[nodiscard]] bool has_unreadable_segment() const;
-  /// Returns the holder of the best log if release 0.1.0 wrote that, and a majority has logs that
-  /// end before its committed entries. Either it is of another cluster, or those are outdated.
-  [[nodiscard]] std::optional<NodeId> find_unconfirmed_upgrade() const;
-  /// Returns true if the best log predates an upgrade after which the partition has committed.
-  [[nodiscard]] bool lacks_upgraded_log() const;
   /// Returns true if no known member has an entry, and the partition must not start empty.
   [[nodiscard]] bool lacks_every_log() const;
   /// Returns the nodes that have answered with data of another history or log.

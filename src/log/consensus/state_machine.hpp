@@ -102,10 +102,8 @@ class StateMachineProvider {
   virtual void remove_state_machine(PartitionId partition_id) = 0;
   /// As remove_state_machine(), when a forced recovery has ended the log's `generation`. The stored
   /// data may be the only copy, so it must be quarantined. Calls `on_quarantined`, during the call
-  /// or later, once a new state machine cannot mistake that data for its own. With
-  /// `has_unverified_origin` the data may be another cluster's, and no member may restore it.
+  /// or later, once a new state machine cannot mistake that data for its own.
   virtual void abandon_state_machine(PartitionId partition_id, uint64_t /*generation*/,
-                                     bool /*has_unverified_origin*/,
                                      const std::function<void()>& on_quarantined) {
     remove_state_machine(partition_id);
     on_quarantined();

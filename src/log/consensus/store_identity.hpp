@@ -17,7 +17,26 @@ struct StoreIdentity {
 };
 
 void encode(const StoreIdentity& identity, pb::StoreIdentity& message);
-/// Adds what `stored` knows to `identity`. Fails with kConflict if it names another owner.
-Result<void> merge_identity(const pb::StoreIdentity& stored, StoreIdentity& identity);
+
+/// Combines the identities of a directory's WAL batches and partition files.
+class IdentityReader {
+ public:
+  /// A `node_id` of 0 in `owner` accepts the directory of any node.
+  explicit IdentityReader(const StoreIdentity& owner) : identity_(owner) {}
+
+  /// `stored` is null for a batch or file of format version 1.
+  void add_identity(const pb::StoreIdentity* stored);
+
+  /// Fails with kConflict if the data names another owner or several histories.
+  [[nodiscard]] const Result<StoreIdentity>& get_identity() const { return identity_; }
+  /// Returns true if the data descends from format version 1 and names no history.
+  [[nodiscard]] bool is_unstamped() const {
+    return has_unstamped_data_ && identity_ && identity_->history_id == kNoHistory;
+  }
+
+ private:
+  Result<StoreIdentity> identity_;
+  bool has_unstamped_data_ = false;
+};
 
 }  // namespace tickarena::raft

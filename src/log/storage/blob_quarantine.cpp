@@ -8,14 +8,6 @@
 namespace tickarena {
 namespace {
 
-std::string get_quarantine_root(PartitionId partition_id) {
-  return fmt::format("quarantine/{}", partition_id);
-}
-
-std::string get_unverified_directory(const BlobKey& key) {
-  return fmt::format("{}/unverified/{}", get_quarantine_root(key.partition_id), key.shard);
-}
-
 std::string get_quarantine_directory(const BlobKey& key, uint64_t generation) {
   return fmt::format("{}/{}/{}", get_quarantine_root(key.partition_id), generation, key.shard);
 }
@@ -28,7 +20,7 @@ std::string get_marker_path(const BlobKey& key, uint64_t generation) {
   return get_quarantine_path(key, generation) + ".missing";
 }
 
-/// Returns the generations or shards in `directory`.
+/// Returns the numeric names in `directory`.
 Result<std::vector<uint64_t>> list_numbers(FileSystem& file_system, const std::string& directory) {
   const auto names = file_system.list_directory(directory);
   TICKARENA_RETURN_IF_ERROR(names);
@@ -101,6 +93,10 @@ void remove_duplicate(FileSystem& file_system, const std::string& path, ByteView
 
 }  // namespace
 
+std::string get_quarantine_root(PartitionId partition_id) {
+  return fmt::format("quarantine/{}", partition_id);
+}
+
 Result<void> quarantine_blob_files(FileSystem& file_system, PartitionId partition_id,
                                    uint64_t generation) {
   const auto shards = list_blob_shards(file_system, partition_id);
@@ -111,25 +107,6 @@ Result<void> quarantine_blob_files(FileSystem& file_system, PartitionId partitio
     TICKARENA_RETURN_IF_ERROR(names);
     TICKARENA_RETURN_IF_ERROR(move_files(file_system, get_blob_directory(key), *names,
                                          get_quarantine_directory(key, generation)));
-  }
-  return {};
-}
-
-Result<void> isolate_quarantined_files(FileSystem& file_system, PartitionId partition_id) {
-  const std::string root = get_quarantine_root(partition_id);
-  const auto generations = list_numbers(file_system, root);
-  TICKARENA_RETURN_IF_ERROR(generations);
-  for (const uint64_t generation : *generations) {
-    const auto shards = list_numbers(file_system, fmt::format("{}/{}", root, generation));
-    TICKARENA_RETURN_IF_ERROR(shards);
-    for (const uint64_t shard : *shards) {
-      const BlobKey key{partition_id, shard};
-      const std::string directory = get_quarantine_directory(key, generation);
-      const auto names = file_system.list_directory(directory);
-      TICKARENA_RETURN_IF_ERROR(names);
-      TICKARENA_RETURN_IF_ERROR(
-          move_files(file_system, directory, *names, get_unverified_directory(key)));
-    }
   }
   return {};
 }
@@ -164,8 +141,6 @@ void remove_quarantined_duplicates(FileSystem& file_system, const BlobKey& key, 
     static_cast<void>(file_system.remove_file(get_marker_path(key, generation)));
     remove_duplicate(file_system, get_quarantine_path(key, generation), file);
   }
-  remove_duplicate(file_system, fmt::format("{}/{}", get_unverified_directory(key), key.name),
-                   file);
 }
 
 }  // namespace tickarena

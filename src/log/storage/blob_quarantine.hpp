@@ -8,22 +8,15 @@
 ///
 /// The new generation reuses the names of the abandoned entries' blobs for other content. A
 /// quarantined copy is therefore valid only for an inherited blob: one that the survivor's state
-/// referred to when the generation ended.
-///
-/// A member that needs a snapshot at an upgrade from release 0.1.0 quarantines the blobs of its
-/// current generation. They may be the only copies of another cluster's or a diverged clone's
-/// blobs, so a file is deleted only if the member has an identical one. They are valid only for the
-/// member's log of that release, and are isolated before that log is replaced. All functions block.
+/// referred to when the generation ended. All functions block.
 namespace tickarena {
+
+[[nodiscard]] std::string get_quarantine_root(PartitionId partition_id);
 
 /// Moves all blobs of the partition into the quarantine of `generation`, durably. A different
 /// file that an earlier call left under a blob's name becomes <name>.earlier-<number>.
 Result<void> quarantine_blob_files(FileSystem& file_system, PartitionId partition_id,
                                    uint64_t generation);
-
-/// Moves the files of all generations durably to quarantine/<partition>/unverified/, from which
-/// no blob is restored. Name conflicts are resolved as in quarantine_blob_files().
-Result<void> isolate_quarantined_files(FileSystem& file_system, PartitionId partition_id);
 
 /// Returns the whole verified file.
 Result<Bytes> read_quarantined_file(FileSystem& file_system, const BlobKey& key,

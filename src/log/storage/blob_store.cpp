@@ -82,31 +82,9 @@ void BlobStore::remove_partition(PartitionId partition_id) {
 
 void BlobStore::quarantine_partition(PartitionId partition_id, uint64_t generation,
                                      const Task& on_quarantined) {
-  run_quarantine(
-      [=](FileSystem& file_system) {
-        return quarantine_blob_files(file_system, partition_id, generation);
-      },
-      on_quarantined);
-}
-
-void BlobStore::isolate_quarantine(PartitionId partition_id, const Task& on_isolated) {
-  run_quarantine(
-      [=](FileSystem& file_system) { return isolate_quarantined_files(file_system, partition_id); },
-      on_isolated);
-}
-
-void BlobStore::isolate_partition(PartitionId partition_id, uint64_t generation,
-                                  const Task& on_isolated) {
-  run_quarantine(
-      [=](FileSystem& file_system) -> Result<void> {
-        TICKARENA_RETURN_IF_ERROR(quarantine_blob_files(file_system, partition_id, generation));
-        return isolate_quarantined_files(file_system, partition_id);
-      },
-      on_isolated);
-}
-
-void BlobStore::run_quarantine(const std::function<Result<void>(FileSystem&)>& work,
-                               const Task& on_quarantined) {
+  const auto work = [=](FileSystem& file_system) {
+    return quarantine_blob_files(file_system, partition_id, generation);
+  };
   run_operation(work, [=, this](const Result<void>& result) {
     if (result) {
       record_coverage("blob.quarantined");
@@ -114,7 +92,8 @@ void BlobStore::run_quarantine(const std::function<Result<void>(FileSystem&)>& w
       return;
     }
     log_write_failure(result.error());
-    retries_.emplace_back([=, this] { run_quarantine(work, on_quarantined); });
+    retries_.emplace_back(
+        [=, this] { quarantine_partition(partition_id, generation, on_quarantined); });
     retry_time_ = environment_.get_time() + kQuarantineRetryDelay;
   });
 }

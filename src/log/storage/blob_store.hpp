@@ -32,10 +32,6 @@ class BlobStore final : private Poller {
   /// Repeats quarantine_blob_files() until it succeeds.
   void quarantine_partition(PartitionId partition_id, uint64_t generation,
                             const Task& on_quarantined);
-  /// Repeats isolate_quarantined_files() until it succeeds.
-  void isolate_quarantine(PartitionId partition_id, const Task& on_isolated);
-  /// Performs both steps in one operation, so that no read finds the files between them.
-  void isolate_partition(PartitionId partition_id, uint64_t generation, const Task& on_isolated);
 
   [[nodiscard]] const std::optional<Error>& get_last_write_error() const {
     return last_write_error_;
@@ -67,9 +63,6 @@ class BlobStore final : private Poller {
   Instant poll() override;
   static void run_batch(FileSystem& file_system, std::vector<Operation>& operations);
   void log_write_failure(const Error& error);
-  /// Repeats `work` until it succeeds.
-  void run_quarantine(const std::function<Result<void>(FileSystem&)>& work,
-                      const Task& on_quarantined);
 
   Environment& environment_;
   /// Limited by the callers: see PartitionBlobs and BlobRepairer.

@@ -64,6 +64,40 @@ Result<void> visit_blocks(const std::string& path, ByteView content,
   return {};
 }
 
+std::string format_segment_path(const std::string& directory, uint64_t number) {
+  return fmt::format("{}/{}{:08}", directory, kSegmentPrefix, number);
+}
+
+/// The highest values in use.
+struct WalEnd {
+  uint64_t segment_number = 0;
+  uint64_t sequence = 0;
+};
+
+Result<WalEnd> scan_segments(FileSystem& file_system, const std::string& directory,
+                             const Wal::BatchVisitor& visitor) {
+  const auto names = file_system.list_directory(directory);
+  TICKARENA_RETURN_IF_ERROR(names);
+  WalEnd end;
+  WalBatchAssembler assembler;
+  for (const std::string& name : *names) {
+    if (const std::optional<uint64_t> number = parse_segment_number(name)) {
+      end.segment_number = std::max(end.segment_number, *number);
+      const std::string path = fmt::format("{}/{}", directory, name);
+      TICKARENA_RETURN_IF_ERROR(read_file(file_system, path).and_then([&](const Bytes& content) {
+        return visit_blocks(path, content, [&](const WalBlock& block, size_t /*offset*/) {
+          end.sequence = std::max(end.sequence, block.sequence);
+          assembler.add_block(block);
+        });
+      }));
+    }
+  }
+  while (const auto batch = assembler.take_batch()) {
+    visitor(batch->first, batch->second);
+  }
+  return end;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions options,
@@ -120,23 +154,21 @@ Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions opti
 
 Result<void> Wal::read_batches(FileSystem& file_system, const std::string& directory,
                                const BatchVisitor& visitor) {
-  const auto names = file_system.list_directory(directory);
-  TICKARENA_RETURN_IF_ERROR(names);
-  WalBatchAssembler assembler;
-  for (const std::string& name : *names) {
-    if (parse_segment_number(name)) {
-      const std::string path = fmt::format("{}/{}", directory, name);
-      TICKARENA_RETURN_IF_ERROR(read_file(file_system, path).and_then([&](const Bytes& content) {
-        return visit_blocks(path, content, [&](const WalBlock& block, size_t /*offset*/) {
-          assembler.add_block(block);
-        });
-      }));
-    }
-  }
-  while (const auto batch = assembler.take_batch()) {
-    visitor(batch->first, batch->second);
-  }
-  return {};
+  return scan_segments(file_system, directory, visitor).map([](const WalEnd& /*end*/) {});
+}
+
+Result<void> Wal::append_segment(FileSystem& file_system, const std::string& directory,
+                                 ByteView batch) {
+  Bytes last_batch;
+  const Result<WalEnd> end = scan_segments(
+      file_system, directory, [&](uint64_t /*sequence*/, ByteView bytes) { last_batch = bytes; });
+  TICKARENA_RETURN_IF_ERROR(end);
+  // As in open(), the last batch is repeated because it may not be durable.
+  TICKARENA_RETURN_IF_ERROR(replace_file(file_system,
+                                         format_segment_path(directory, end->segment_number + 1),
+                                         encode_wal_blocks(end->sequence + 1, last_batch) +
+                                             encode_wal_blocks(end->sequence + 2, batch)));
+  return file_system.sync_directory(directory);
 }
 
 Result<void> Wal::load_segment(uint64_t number, WalBatchAssembler& assembler) {
@@ -175,7 +207,7 @@ Result<void> Wal::load_segment(uint64_t number, WalBatchAssembler& assembler) {
 }
 
 std::string Wal::get_segment_path(uint64_t number) const {
-  return fmt::format("{}/{}{:08}", options_.directory, kSegmentPrefix, number);
+  return format_segment_path(options_.directory, number);
 }
 
 void Wal::append(Bytes batch, Task completion) {

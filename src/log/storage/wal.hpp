@@ -41,6 +41,9 @@ class Wal {
   /// Visits the batches as open() does, but changes no file.
   static Result<void> read_batches(FileSystem& file_system, const std::string& directory,
                                    const BatchVisitor& visitor);
+  /// Adds `batch` to a WAL that is not open, atomically and durably. Blocks.
+  static Result<void> append_segment(FileSystem& file_system, const std::string& directory,
+                                     ByteView batch);
 
   /// Writes `batch` as get_next_sequence() and calls `completion` once it is durable. Requires
   /// is_idle().

@@ -97,7 +97,6 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   initial_partition_count_ = 0;
   partitions_.clear();
   history_id_ = kNoHistory;
-  upgraded_node_ids_.clear();
 }
 
 Result<void> Controller::check_entry(ByteView payload) const {
@@ -149,10 +148,6 @@ void Controller::on_leadership_lost() {
 void Controller::save_snapshot(SnapshotCallback callback) {
   pb::ControllerUpdate snapshot;
   snapshot.set_format_version(kFormatVersion);
-  if (!upgraded_node_ids_.empty()) {
-    snapshot.set_cluster_history_id(history_id_.value);
-    snapshot.mutable_upgraded_node_ids()->Add(upgraded_node_ids_.begin(), upgraded_node_ids_.end());
-  }
   for (const auto& [node_id, description] : nodes_) {
     *snapshot.add_nodes() = description;
   }
@@ -190,8 +185,6 @@ Result<void> Controller::apply_update(ByteView bytes) {
   }
   if (update.cluster_history_id() != 0) {
     history_id_ = {update.cluster_history_id()};
-    upgraded_node_ids_.assign(update.upgraded_node_ids().begin(), update.upgraded_node_ids().end());
-    log_host_.set_upgraded_nodes(history_id_, upgraded_node_ids_);
     log_host_.observe_history(history_id_, /*is_current=*/false);
   }
   for (const pb::NodeDescription& description : update.nodes()) {
@@ -413,24 +406,7 @@ Instant Controller::poll() {
 
 void Controller::propose_history() {
   pb::ControllerUpdate update;
-  const ClusterHistoryId history_id = log_host_.choose_history_id();
-  update.set_cluster_history_id(history_id.value);
-  // A controller without partitions may have lost its log, and with it the list of sequencers.
-  if (are_histories_compatible(history_id, kUnidentifiedHistory) &&
-      !is_identified(log_host_.get_history_id()) && !partitions_.empty()) {
-    std::set<uint32_t> node_ids;
-    for (const ControllerAddress& controller : cluster_.get_controllers()) {
-      node_ids.insert(controller.node_id.value);
-    }
-    for (const auto& [node_id, description] : nodes_) {
-      if (description.role() == pb::NODE_ROLE_SEQUENCER) {
-        node_ids.insert(node_id.value);
-      }
-    }
-    update.mutable_upgraded_node_ids()->Add(node_ids.begin(), node_ids.end());
-    // Releases before 0.3.0 accepted no idempotency key from a client.
-    update.set_initial_partition_count(partitions_.size());
-  }
+  update.set_cluster_history_id(log_host_.choose_history_id().value);
   propose_update(update);
 }
 
@@ -575,7 +551,6 @@ pb::ClusterMap Controller::make_map() const {
   pb::ClusterMap map;
   map.set_term(leadership_->term.value);
   map.set_cluster_history_id(history_id_.value);
-  map.mutable_upgraded_node_ids()->Add(upgraded_node_ids_.begin(), upgraded_node_ids_.end());
   map.set_sequence(leadership_->map_sequence);
   map.set_requests_reports(!leadership_->report_queries.empty() &&
                            leadership_->report_queries.back().map_sequence == map.sequence());

@@ -134,8 +134,6 @@ class Controller final : private StateMachineProvider,
   uint32_t initial_partition_count_ = 0;
   PartitionEntries partitions_;
   ClusterHistoryId history_id_;
-  /// See HistoryStore::set_upgraded_nodes().
-  std::vector<uint32_t> upgraded_node_ids_;
   std::optional<Leadership> leadership_;
 };
 

@@ -62,14 +62,6 @@ bool PartitionTracker::has_leader(const pb::PartitionEntry& partition) const {
   });
 }
 
-bool PartitionTracker::has_unrecorded_upgrade(const pb::PartitionEntry& partition) const {
-  // Only the logs of format version 1 have the id 0.
-  return partition.log_id() == 0 && !partition.is_upgraded() &&
-         std::ranges::any_of(get_members(partition), [](const auto& entry) {
-           return entry.second.log_id() == 0 && entry.second.is_current();
-         });
-}
-
 Duration PartitionTracker::measure_leaderless_duration(const pb::PartitionEntry& partition,
                                                        Instant now) {
   auto& [log_id, start_time] = leaderless_times_[{partition.partition_id()}];
@@ -103,8 +95,6 @@ void PartitionTracker::add_phase_changes(const PartitionEntries& partitions,
       if (member != members.end()) {
         adopt_log(member->second, *update.add_partitions() = partition);
       }
-    } else if (!is_pending && has_unrecorded_upgrade(partition)) {
-      (*update.add_partitions() = partition).set_is_upgraded(true);
     }
   }
 }

@@ -18,7 +18,7 @@ class PartitionTracker {
   void record_report(NodeId node_id, const pb::NodeReport& report);
   void forget_node(NodeId node_id);
 
-  /// Adds to `update` the entries of `partitions` whose phase or `is_upgraded` changes.
+  /// Adds to `update` the entries of `partitions` whose phase changes.
   void add_phase_changes(const PartitionEntries& partitions, pb::ControllerUpdate& update) const;
   /// Returns the highest id of a partition that may hold arenas, according to the reports.
   [[nodiscard]] PartitionId get_last_partition_id() const { return last_partition_id_; }
@@ -32,7 +32,6 @@ class PartitionTracker {
   [[nodiscard]] const Members& get_members(const pb::PartitionEntry& partition) const;
   /// Payloads count as a leader, because their log must not be replaced.
   [[nodiscard]] bool has_leader(const pb::PartitionEntry& partition) const;
-  [[nodiscard]] bool has_unrecorded_upgrade(const pb::PartitionEntry& partition) const;
 
   std::map<PartitionId, Members> members_;
   std::map<NodeId, std::vector<PartitionId>> reported_ids_;

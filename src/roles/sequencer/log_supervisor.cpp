@@ -27,7 +27,6 @@ void write_member(const PartitionStatus& status, pb::MemberReport& member) {
   }
   member.set_is_leader(status.role == MemberRole::kLeader && status.commit_index != LogIndex{});
   member.set_has_payloads(status.has_payloads);
-  member.set_is_current(status.is_current);
 }
 
 }  // namespace
@@ -55,7 +54,6 @@ void LogSupervisor::on_map_changed() {
         continue;
       }
       log_host_.set_log_id(partition_id, {entry.log_id()}, phase);
-      log_host_.set_upgraded(partition_id, entry.is_upgraded());
       // The desired voters of an unidentified partition are provisional.
       if (phase == PartitionPhase::kUnidentified) {
         if (const auto status = log_host_.get_status(partition_id);
@@ -67,7 +65,7 @@ void LogSupervisor::on_map_changed() {
       if (phase == PartitionPhase::kPending) {
         log_host_.create_partition(partition_id, convert_node_ids(entry.initial_node_ids()));
       } else if (entry.has_no_log() && !cluster_.find_leader(partition_id)) {
-        log_host_.create_empty_member(partition_id, convert_node_ids(entry.initial_node_ids()));
+        log_host_.create_empty_member(partition_id);
       }
     }
   }

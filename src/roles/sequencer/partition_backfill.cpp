@@ -1,23 +1,10 @@
 #include "roles/sequencer/partition_backfill.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <utility>
 
 #include "log/consensus/configuration.hpp"
-#include "roles/sequencer/storage/isolation_manifest.hpp"
 
 namespace tickarena {
-namespace {
-
-/// A failure only leaves blobs isolated, so the operation is not repeated.
-void log_manifest_failure(const Result<void>& result) {
-  if (!result) {
-    spdlog::warn("An operation on an isolation manifest failed: {}", result.error().message);
-  }
-}
-
-}  // namespace
 
 PartitionBackfill::PartitionBackfill(NodeContext& node, const ArenaTable& state,
                                      PartitionBlobs& blobs, BlobStore& store,
@@ -37,11 +24,6 @@ void PartitionBackfill::poll() {
     return;
   }
   update_sources(*status);
-  resolve_isolation(*status);
-  if (staged_state_ && may_have_foreign_blobs(*status)) {
-    quarantine_blobs();
-    return;
-  }
   if (verification_ == Verification::kDue) {
     start_verification();
   }
@@ -115,69 +97,12 @@ void PartitionBackfill::update_sources(const PartitionStatus& status) {
     member_ids.insert(*status.leader_id);
   }
   BlobSources sources{.generation = generation, .peer_ids = {member_ids.begin(), member_ids.end()}};
-  sources.may_have_foreign_blobs = may_have_foreign_blobs(status);
-  sources.may_have_foreign_quarantine = status.has_unverified_origin;
   // The peers may have deleted the blobs of a staged state, and a recovering member may not know
   // the voters.
   if (!staged_state_ && status.role != MemberRole::kRecovering && !status.voter_ids.empty()) {
     sources.voter_ids = std::move(voter_ids);
   }
   repairer_.set_sources(partition_id_, std::move(sources));
-}
-
-bool PartitionBackfill::may_have_foreign_blobs(const PartitionStatus& status) const {
-  return status.has_unverified_origin && quarantine_ != Verification::kComplete;
-}
-
-void PartitionBackfill::quarantine_blobs() {
-  if (quarantine_ != Verification::kDue || blobs_.get_pending_write_count() > 0) {
-    return;
-  }
-  quarantine_ = Verification::kRunning;
-  store_.quarantine_partition(partition_id_, generation_.value_or(0),
-                              [this, token = lifetime_.get_token()] {
-                                if (!token.expired()) {
-                                  quarantine_ = Verification::kComplete;
-                                  auditor_.reset();
-                                }
-                              });
-}
-
-void PartitionBackfill::isolate_quarantine() {
-  if (isolation_ != Verification::kDue) {
-    return;
-  }
-  isolation_ = Verification::kRunning;
-  if (const auto status = node_.log_host.get_status(partition_id_)) {
-    manifest_snapshot_index_ = status->snapshot_index;
-    store_.run_operation(
-        [status = *status, generation = generation_.value_or(0)](FileSystem& file_system) {
-          return write_isolation_manifest(file_system, status, generation);
-        },
-        log_manifest_failure);
-  }
-  store_.isolate_quarantine(partition_id_, [this, token = lifetime_.get_token()] {
-    if (!token.expired()) {
-      isolation_ = Verification::kComplete;
-      continue_preparation();
-    }
-  });
-}
-
-void PartitionBackfill::resolve_isolation(const PartitionStatus& status) {
-  if (!std::exchange(has_checked_manifest_, true) && status.has_unverified_origin) {
-    store_.run_operation(
-        [status](FileSystem& file_system) { return revert_isolation(file_system, status); },
-        log_manifest_failure);
-  }
-  if (manifest_snapshot_index_ && manifest_snapshot_index_ != status.snapshot_index) {
-    manifest_snapshot_index_.reset();
-    store_.run_operation(
-        [partition_id = partition_id_](FileSystem& file_system) {
-          return remove_isolation_manifest(file_system, partition_id);
-        },
-        log_manifest_failure);
-  }
 }
 
 void PartitionBackfill::start_verification() {
@@ -221,11 +146,6 @@ void PartitionBackfill::continue_preparation() {
   }
   const RepairCounts& counts = repairer_.get_counts(partition_id_);
   const bool holds_all_blobs = auditor_->is_complete() && counts.required_count == 0;
-  if (holds_all_blobs && quarantine_ != Verification::kDue &&
-      isolation_ != Verification::kComplete) {
-    isolate_quarantine();
-    return;
-  }
   if (holds_all_blobs ||
       (counts.required_count > 0 && counts.required_count == counts.unavailable_count)) {
     std::exchange(on_prepared_, nullptr)(holds_all_blobs);

@@ -47,16 +47,6 @@ class PartitionBackfill final : private RepairObserver {
 
   void update_sources(const PartitionStatus& status);
   void stop_inheriting();
-  [[nodiscard]] bool may_have_foreign_blobs(const PartitionStatus& status) const;
-  /// For a log that a snapshot replaces without a comparison: another cluster's blobs have the same
-  /// names, so all are fetched again.
-  void quarantine_blobs();
-  /// Until the snapshot replaces the log, a forced recovery can continue that log, whose blobs the
-  /// quarantine holds. Afterwards they must never be restored.
-  void isolate_quarantine();
-  /// Reverts an isolation whose snapshot the previous process did not save, and removes the
-  /// manifest of one whose snapshot is saved.
-  void resolve_isolation(const PartitionStatus& status);
   void start_verification();
   void start_audit(const ArenaTable& state);
   void continue_preparation();
@@ -84,14 +74,6 @@ class PartitionBackfill final : private RepairObserver {
   /// True while the blobs of a state that precedes a forced recovery are being checked.
   bool is_inheriting_ = false;
   Task on_inherited_;
-  /// The progress of quarantine_blobs().
-  Verification quarantine_ = Verification::kDue;
-  /// The progress of isolate_quarantine().
-  Verification isolation_ = Verification::kDue;
-  bool has_checked_manifest_ = false;
-  /// The log's snapshot index in the isolation manifest that this object has written.
-  std::optional<LogIndex> manifest_snapshot_index_;
-  Lifetime lifetime_;
 };
 
 }  // namespace tickarena

@@ -77,13 +77,9 @@ class Sequencer::Implementation final : private StateMachineProvider,
   }
 
   void abandon_state_machine(PartitionId partition_id, uint64_t generation,
-                             bool has_unverified_origin, const Task& on_quarantined) override {
+                             const Task& on_quarantined) override {
     partitions_.erase(partition_id);
-    if (has_unverified_origin) {
-      blob_store_.isolate_partition(partition_id, generation, on_quarantined);
-    } else {
-      blob_store_.quarantine_partition(partition_id, generation, on_quarantined);
-    }
+    blob_store_.quarantine_partition(partition_id, generation, on_quarantined);
   }
 
   Instant poll() override {

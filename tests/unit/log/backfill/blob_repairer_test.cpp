@@ -150,14 +150,6 @@ TEST_F(CachedDamageTest, RepairEndsOnlyOnceTheDiskHasTheCopy) {
   expect_durable_copy();
 }
 
-TEST_F(BlobRepairerTest, BlobThatMayBeForeignIsNotServed) {
-  ASSERT_TRUE(store_blob(0, "a", "content"));
-  repairers[0]->set_sources(kPartitionId, {.generation = 0, .may_have_foreign_blobs = true});
-  EXPECT_FALSE(load_blob(1, "a"));
-  set_sources(0, 0);
-  EXPECT_EQ(load_blob(1, "a").value(), "content");
-}
-
 class FallbackCopyTest : public BlobRepairerTest {
  protected:
   void quarantine_blobs() {
@@ -216,25 +208,6 @@ TEST_F(FallbackCopyTest, LaterQuarantineOverwritesOnlyAnIdenticalFile) {
   const DiskImage expected_image = {{"quarantine/1/0/0/a", files[3]},
                                     {"quarantine/1/0/0/a.earlier-1", files[0]},
                                     {"quarantine/1/0/0/a.earlier-2", files[1]}};
-  EXPECT_EQ(copy_disk(0), expected_image);
-}
-
-TEST_F(FallbackCopyTest, IsolationKeepsEveryDifferentFile) {
-  std::vector<Bytes> files;
-  for (const char* content : {"first", "second", "third"}) {
-    ASSERT_TRUE(store_blob(0, "a", content));
-    files.push_back(copy_disk(0).at("blobs/1/0/a"));
-    quarantine_blobs();
-    if (files.size() != 2) {
-      bool is_isolated = false;
-      stores[0]->isolate_quarantine(kPartitionId, [&] { is_isolated = true; });
-      ASSERT_TRUE(simulation.run_until([&] { return is_isolated; }, 10s));
-    }
-  }
-  machines[0]->cut_power();
-  const DiskImage expected_image = {{"quarantine/1/unverified/0/a", files[2]},
-                                    {"quarantine/1/unverified/0/a.earlier-1", files[1]},
-                                    {"quarantine/1/unverified/0/a.earlier-1.earlier-1", files[0]}};
   EXPECT_EQ(copy_disk(0), expected_image);
 }
 

@@ -30,30 +30,5 @@ TEST(PartitionTracker, PayloadInAPendingPartitionDoesNotVoidTheOthers) {
   }
 }
 
-TEST(PartitionTracker, LogOfAnEarlierReleaseIsUpgradedByItsFirstCommit) {
-  PartitionEntries partitions;
-  pb::PartitionEntry& partition = partitions[{1}];
-  partition.set_partition_id(1);
-  partition.set_phase(pb::PARTITION_PHASE_ESTABLISHED);
-  PartitionTracker tracker;
-  const auto report_member = [&](bool is_current) {
-    pb::NodeReport report;
-    pb::MemberReport& member = *report.add_members();
-    member.set_partition_id(1);
-    member.set_is_leader(true);
-    member.set_is_current(is_current);
-    tracker.record_report({1}, report);
-    pb::ControllerUpdate update;
-    tracker.add_phase_changes(partitions, update);
-    return update;
-  };
-  EXPECT_EQ(report_member(/*is_current=*/false).partitions_size(), 0);
-  const pb::ControllerUpdate update = report_member(/*is_current=*/true);
-  ASSERT_EQ(update.partitions_size(), 1);
-  partition = update.partitions(0);
-  EXPECT_TRUE(partition.is_upgraded());
-  EXPECT_EQ(report_member(/*is_current=*/true).partitions_size(), 0);
-}
-
 }  // namespace
 }  // namespace tickarena
