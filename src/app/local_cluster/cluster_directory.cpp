@@ -259,6 +259,8 @@ Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& op
                       options.data_directory.string());
   }
   TICKARENA_RETURN_IF_ERROR(validate_options(options));
+  // Each port reservation holds two descriptors.
+  use_hard_open_file_limit();
   return DirectoryBuilder(options, root).build();
 }
 
