@@ -221,6 +221,7 @@ DEFAULT_SUITES: Suites = {
     "fuzz": lambda: [make_listing_job("fuzz", BUILD_FUZZ, list_fuzz_jobs)],
     "determinism": list_determinism_jobs,
     "model": lambda: [Job("model/run", ["tests/model/run"], 4)],
+    "cost": lambda: [Job("cost/run", ["tests/cost/run"], 4, dependencies=[BUILD_TESTS])],
     "runner": lambda: [Job("runner/test", [*PYTHON, "-m", "unittest"], directory="tests/runner")],
 }
 # The suite "all" adds these.
