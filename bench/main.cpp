@@ -166,7 +166,7 @@ class CommandLine {
     });
     command
         .add_option("--scene", physics_.scene_name,
-                    "field, scrum, pile, classroom, asleep or two_rovers")
+                    "field, scrum, pile, classroom, asleep, two_rovers, chains or many_chains")
         ->required();
     command.add_option("--report", physics_.report_file, "Output file (JSON)")->required();
     command.add_option("--instruction-set", physics_.instruction_set,

@@ -29,6 +29,8 @@ BenchmarkScene::BenchmarkScene(std::string_view name) {
     build_pile();
   } else if (name == "scrum") {
     build_scrum();
+  } else if (name.ends_with("chains")) {
+    build_chains(name == "chains" ? 20 : 250);
   } else if (name == "classroom") {
     half_extent_ = 11;
     build_field(200, 15, 25);
@@ -116,6 +118,32 @@ void BenchmarkScene::build_pile() {
                      .shape = physics::make_box(to_fixed(8), to_fixed(0.3)),
                      .position = to_fixed(0, 10),
                      .angular_velocity = to_fixed(0.5)});
+}
+
+void BenchmarkScene::build_chains(int chain_count) {
+  constexpr int kLinkCount = 20;
+  settings_ = {.gravity = to_fixed(0, -10)};
+  half_extent_ = 220;
+  for (int chain = 0; chain < chain_count; ++chain) {
+    const int row = chain / 17;
+    // The first link is static, and the others are released at 45 degrees.
+    for (int link = 0; link <= kLinkCount; ++link) {
+      const double offset = 0.5 * link * std::sqrt(0.5);
+      bodies_.push_back(
+          {.type = link == 0 ? physics::BodyType::kStatic : physics::BodyType::kDynamic,
+           .shape = physics::make_box(to_fixed(0.25), to_fixed(0.05)),
+           .position = to_fixed(25 * (chain % 17 - 8) + offset, 14 * (row + 1) - offset),
+           .angle = physics::to_angle(-pi / 4)});
+      if (link != 0) {
+        const auto body_count = static_cast<uint32_t>(bodies_.size());
+        joints_.push_back({.type = physics::JointType::kRevolute,
+                           .body_a = {body_count - 1},
+                           .body_b = {body_count},
+                           .anchor_a = to_fixed(0.25, 0),
+                           .anchor_b = to_fixed(-0.25, 0)});
+      }
+    }
+  }
 }
 
 world::ForceCommand BenchmarkScene::steer_rover(size_t rover_index,

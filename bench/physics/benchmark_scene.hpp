@@ -11,8 +11,8 @@
 namespace tickarena::bench {
 
 /// docs/physics.md describes the scenes.
-inline constexpr std::array<std::string_view, 6> kPhysicsSceneNames = {
-    "field", "scrum", "pile", "classroom", "asleep", "two_rovers"};
+inline constexpr std::array<std::string_view, 8> kPhysicsSceneNames = {
+    "field", "scrum", "pile", "classroom", "asleep", "two_rovers", "chains", "many_chains"};
 
 /// The bodies of a benchmark scene and the controller of its rovers. Other engines can reproduce it
 /// exactly: all its randomness is one xorshift32 stream with seed 1.
@@ -39,6 +39,9 @@ class BenchmarkScene {
 
   [[nodiscard]] const physics::Settings& get_settings() const { return settings_; }
   [[nodiscard]] const std::vector<physics::BodyDefinition>& get_bodies() const { return bodies_; }
+  /// The body with index i in get_bodies() has the id i + 1.
+  [[nodiscard]] const std::vector<physics::JointDefinition>& get_joints() const { return joints_; }
+  [[nodiscard]] double get_half_extent() const { return half_extent_; }
   [[nodiscard]] const std::vector<Rover>& get_rovers() const { return rovers_; }
 
  private:
@@ -51,10 +54,12 @@ class BenchmarkScene {
   void build_field(int body_count, int column_count, int rover_count);
   void build_scrum();
   void build_pile();
+  void build_chains(int chain_count);
 
   physics::Settings settings_{.linear_damping = physics::to_fixed(2),
                               .angular_damping = physics::to_fixed(2)};
   std::vector<physics::BodyDefinition> bodies_;
+  std::vector<physics::JointDefinition> joints_;
   std::vector<Rover> rovers_;
   double half_extent_ = 50;
   bool is_converging_ = false;

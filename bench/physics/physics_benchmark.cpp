@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <complex>
 #include <fstream>
 #include <numeric>
 
@@ -54,13 +55,30 @@ bool is_command_due(size_t tick, size_t rover_index) {
   return (tick + rover_index) % BenchmarkScene::kCommandPeriod == 0;
 }
 
+double measure_anchor_distance(const physics::Engine& engine,
+                               const physics::JointDefinition& joint) {
+  const auto to_complex = [](physics::Vector2 vector) {
+    return std::complex(physics::to_double(vector.x), physics::to_double(vector.y));
+  };
+  const auto locate_anchor = [&](BodyId body_id, physics::Vector2 anchor) {
+    const physics::Pose pose = engine.get_pose(*engine.find_body(body_id));
+    return to_complex(pose.position) +
+           to_complex(anchor) * std::polar(1.0, physics::to_radians(pose.angle));
+  };
+  return std::abs(locate_anchor(joint.body_a, joint.anchor_a) -
+                  locate_anchor(joint.body_b, joint.anchor_b));
+}
+
 Result<void> measure_stepper(BenchmarkScene scene, Json& report) {
   physics::Engine engine(scene.get_settings());
   for (const physics::BodyDefinition& body : scene.get_bodies()) {
     TICKARENA_RETURN_IF_ERROR(engine.create_body(body));
   }
+  for (const physics::JointDefinition& joint : scene.get_joints()) {
+    TICKARENA_RETURN_IF_ERROR(engine.create_joint(joint));
+  }
   std::vector<world::ForceCommand> commands(scene.get_rovers().size());
-  Samples step_ms, hash_ms, awake_counts, contact_counts, depths_mm;
+  Samples step_ms, hash_ms, awake_counts, contact_counts, depths_mm, gaps_mm;
   uint64_t state_hash = 0;
   for (size_t tick = 0; tick < kWarmupTickCount + kTimedTickCount; ++tick) {
     for (size_t index = 0; index < commands.size(); ++index) {
@@ -76,6 +94,9 @@ Result<void> measure_stepper(BenchmarkScene scene, Json& report) {
       awake_counts.push_back(engine.get_statistics().awake_body_count);
       contact_counts.push_back(engine.get_statistics().contact_count);
       collect_penetrations(engine, depths_mm);
+      for (const JointId joint_id : engine.get_joint_ids()) {
+        gaps_mm.push_back(1000 * measure_anchor_distance(engine, *engine.find_joint(joint_id)));
+      }
     }
   }
   uint32_t escaped_count = 0;
@@ -90,6 +111,7 @@ Result<void> measure_stepper(BenchmarkScene scene, Json& report) {
                  {"contact_count", compute_mean(contact_counts)},
                  {"penetration_mean_mm", compute_mean(depths_mm)},
                  {"penetration_max_mm", compute_percentile(depths_mm, 1)},
+                 {"hinge_gap_max_mm", compute_percentile(gaps_mm, 1)},
                  {"escaped_count", escaped_count},
                  {"engine_memory_bytes", engine.get_statistics().memory_bytes},
                  {"state_hash", fmt::format("{:016x}", state_hash)}});
@@ -102,9 +124,11 @@ ParticipantId get_rover_owner(size_t rover_index) {
 
 /// Returns a replica in which a student has claimed each rover of `scene`.
 Result<FrameProducer> create_replica(const BenchmarkScene& scene) {
-  const world::Rectangle bounds{physics::to_fixed(-100, -100), physics::to_fixed(100, 100)};
+  const physics::Fixed half_extent = physics::to_fixed(std::max(scene.get_half_extent(), 100.0));
+  const world::Rectangle bounds{{-half_extent, -half_extent}, {half_extent, half_extent}};
   world::Scene world_scene{
       .settings = scene.get_settings(), .bounds = bounds, .rovers = {.area = bounds}};
+  world_scene.joints = scene.get_joints();
   const Bytes claim = world::encode_command(world::ClaimRoverCommand{});
   std::vector<world::TickCommand> claims;
   for (size_t index = 0; index < scene.get_bodies().size(); ++index) {

@@ -264,7 +264,7 @@ bool is_contact_refined(const Workspace& workspace, uint32_t contact_index) {
          workspace.island_table.get_contact_island(contact_index).method.is_refined;
 }
 
-void select_method(const State& state, const Workspace& workspace, Island& island) {
+void select_method(const State& state, Workspace& workspace, Island& island) {
   if (island.contacts.count > kRefinedContactCountMax) {
     island.method = {};
     return;
@@ -275,18 +275,18 @@ void select_method(const State& state, const Workspace& workspace, Island& islan
   }
   island.method = is_precise ? select_precise_method(state, workspace, island)
                              : select_kernel_method(state, workspace, island);
+  workspace.has_refined_islands |= island.method.is_refined;
 }
 
 void select_methods(const State& state, Workspace& workspace) {
   if (is_damped_floor(state)) {
     mark_struck_islands(state, workspace);
   }
-  workspace.has_impacts = false;
+  workspace.has_refined_islands = false;
   for (const uint16_t root : workspace.island_table.get_roots()) {
-    Island& island = workspace.island_table.get_island(root);
-    select_method(state, workspace, island);
-    workspace.has_impacts |= island.method.is_refined;
+    select_method(state, workspace, workspace.island_table.get_island(root));
   }
+  workspace.has_impacts = workspace.has_refined_islands;
 }
 
 void mark_mechanism_impacts(const State& state, Workspace& workspace, const Island& island) {

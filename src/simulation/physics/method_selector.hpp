@@ -25,7 +25,7 @@ inline constexpr uint32_t kRefinedContactCountMax = 512;
 [[nodiscard]] bool is_contact_refined(const Workspace& workspace, uint32_t contact_index);
 
 /// Sets Island::method, in a time that is bounded by the island's size.
-void select_method(const State& state, const Workspace& workspace, Island& island);
+void select_method(const State& state, Workspace& workspace, Island& island);
 
 /// Sets Island::is_struck and Island::method for all islands. Precedes sweep_contacts().
 void select_methods(const State& state, Workspace& workspace);

@@ -123,7 +123,9 @@ void solve_constraints(State& state, Workspace& workspace) {
     solve_joints(workspace, SolverPass::kRelax);
     workspace.joint_block_solver.solve_blocks(state, workspace, /*corrects_errors=*/false);
     solve_contacts(state, workspace, SolverPass::kRelax);
-    limit_energies(state, workspace);
+    if (workspace.has_refined_islands) {
+      limit_energies(state, workspace);
+    }
     if (mechanisms.has_mechanisms()) {
       // The kernels may take over, so their warm start must stay that of their own impulses.
       toggle_warm_start_tracking(state, workspace);

@@ -57,15 +57,8 @@ std::span<const uint16_t> StiffnessSelector::sort_contacts(uint32_t first_contac
   return std::span(order_storage_).first(contact_count);
 }
 
-inline StiffnessSelector::Stiffness StiffnessSelector::select_stiffness(const State& state,
-                                                                        const Workspace& workspace,
-                                                                        uint32_t contact_index) {
-  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
-  const Island& island = workspace.island_table.get_contact_island(contact_index);
-  // Joints have one iteration per pass, so a contact with more would pull them apart.
-  if (island.joints.count != 0 && has_jointed_body(state, contact)) {
-    return {};
-  }
+inline StiffnessSelector::Stiffness StiffnessSelector::select_island_stiffness(
+    const State& state, const Island& island) {
   if (island.method.soft_iteration_count != 0) {
     return {.iteration_count = island.method.soft_iteration_count};
   }
@@ -79,9 +72,20 @@ inline StiffnessSelector::Stiffness StiffnessSelector::select_stiffness(const St
                                  ? std::min<int64_t>(2 * count, kStiffnessFactorMax)
                                  : kStiffnessFactorMax;
   const int64_t factor_sum = std::clamp(kStiffnessBudget, count, factor_max * count);
-  const bool is_soft = !state.soft_bodies.is_empty() && has_soft_overlap(state, contact);
-  return {.compliance = is_soft ? kUnitOne : narrow(kUnitOne * count / factor_sum),
+  return {.compliance = narrow(kUnitOne * count / factor_sum),
           .iteration_count = narrow((factor_sum + count - 1) / count)};
+}
+
+inline StiffnessSelector::Stiffness StiffnessSelector::select_contact_stiffness(
+    const State& state, ContactGraph::Contact contact, const Island& island, Stiffness stiffness) {
+  // Joints have one iteration per pass, so a contact with more would pull them apart.
+  if (island.joints.count != 0 && has_jointed_body(state, contact)) {
+    return {};
+  }
+  if (!state.soft_bodies.is_empty() && has_soft_overlap(state, contact)) {
+    stiffness.compliance = kUnitOne;
+  }
+  return stiffness;
 }
 
 std::span<const uint16_t> StiffnessSelector::select_factors(const State& state,
@@ -89,15 +93,33 @@ std::span<const uint16_t> StiffnessSelector::select_factors(const State& state,
                                                             uint32_t first_contact_index) {
   const auto contact_count = static_cast<uint32_t>(workspace.graph.get_contacts().size());
   grow_to(contacts_, contact_count);
-  for (uint32_t index = first_contact_index; index < contact_count; ++index) {
-    contacts_[index] = select_stiffness(state, workspace, index);
+  const IslandTable& table = workspace.island_table;
+  if (first_contact_index == 0) {
+    const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
+    std::fill_n(contacts_.begin(), contact_count, Stiffness{});
+    for (const uint16_t root : table.get_roots()) {
+      const Island& island = table.get_island(root);
+      if (const Stiffness stiffness = select_island_stiffness(state, island);
+          stiffness.iteration_count > 1) {
+        for (const uint32_t index : table.get_contacts(island)) {
+          contacts_[index] = select_contact_stiffness(state, contacts[index], island, stiffness);
+        }
+      }
+    }
+  } else {
+    for (uint32_t index = first_contact_index; index < contact_count; ++index) {
+      update_factor(state, workspace, index);
+    }
   }
   return sort_contacts(first_contact_index, contact_count - first_contact_index);
 }
 
 void StiffnessSelector::update_factor(const State& state, const Workspace& workspace,
                                       uint32_t contact_index) {
-  contacts_[contact_index] = select_stiffness(state, workspace, contact_index);
+  const Island& island = workspace.island_table.get_contact_island(contact_index);
+  contacts_[contact_index] =
+      select_contact_stiffness(state, workspace.graph.get_contacts()[contact_index], island,
+                               select_island_stiffness(state, island));
 }
 
 void limit_jam_impulses(State& state, const Workspace& workspace) {

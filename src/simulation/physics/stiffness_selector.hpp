@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "simulation/physics/contact_graph.hpp"
+#include "simulation/physics/island_table.hpp"
 
 namespace tickarena::physics {
 
@@ -48,8 +48,10 @@ class StiffnessSelector {
     int32_t iteration_count = 1;
   };
 
-  static Stiffness select_stiffness(const State& state, const Workspace& workspace,
-                                    uint32_t contact_index);
+  static Stiffness select_island_stiffness(const State& state, const Island& island);
+  /// Returns the stiffness of a contact whose island has `stiffness`.
+  static Stiffness select_contact_stiffness(const State& state, ContactGraph::Contact contact,
+                                            const Island& island, Stiffness stiffness);
   std::span<const uint16_t> sort_contacts(uint32_t first_contact_index, uint32_t contact_count);
 
   /// By contact index.

@@ -92,6 +92,8 @@ struct Workspace {
   BodySet powered_bodies;
   /// A contact has restitution or an exact impact, or an island is refined.
   bool has_impacts = false;
+  /// An island is or has been refined in this step.
+  bool has_refined_islands = false;
   /// Selects the vector width, and so the layout, of `joint_batches`.
   bool has_few_joints = false;
 
