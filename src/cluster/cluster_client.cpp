@@ -271,6 +271,7 @@ void ClusterClient::leave_history() {
   map_.Clear();
   neighborhoods_ = {};
   term_ends_ = {};
+  retained_state_ = {};
   rollback_detector_ = {};
   discard_derived_state();
 }
@@ -422,6 +423,7 @@ void ClusterClient::send_report(Instant now) {
   for (ClusterObserver* observer : observers_) {
     observer->add_load(report);
   }
+  retained_state_.add_to_report(report);
   std::optional<NodeId> controller_id = find_leader(kControllerPartitionId);
   if (foreign_controller_id_) {
     controller_id = foreign_controller_id_;
@@ -576,9 +578,20 @@ void ClusterClient::receive_map(NodeId sender_id, pb::ClusterMap&& map) {
   }
 }
 
+void ClusterClient::retain_map_state(Term controller_term) {
+  if (get_generation(controller_term) > get_generation({map_.term()})) {
+    retained_state_.add_map(map_);
+  }
+}
+
 void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
   unconfirmed_map_.reset();
+  retain_map_state({map.term()});
+  retained_state_.drop_saved_state(map);
   const pb::ClusterMap previous_map = std::exchange(map_, std::move(map));
+  if (const auto controller = leaders_.find(kControllerPartitionId); controller != leaders_.end()) {
+    retain_map_state(controller->second.term);
+  }
   for (const pb::NodeEntry& node : previous_map.nodes()) {
     if (const NodeId node_id{node.description().node_id()};
         find_node(node_id) == nullptr && !is_controller(node_id)) {
@@ -602,6 +615,12 @@ void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
   }
   for (ClusterObserver* observer : observers_) {
     observer->on_map_changed();
+  }
+  if (holds_ticks() && !retained_state_.has_plans() && rollback_detector_.add_map(map_)) {
+    spdlog::warn(
+        "the sequencers' disks were rolled back to before a forced recovery; discarding all "
+        "replicas and views");
+    discard_derived_state();
   }
 }
 
@@ -648,10 +667,13 @@ Instant ClusterClient::get_process_start_time(NodeId node_id) const {
                                         : start->second.local_time.value_or(Instant::min());
 }
 
+bool ClusterClient::holds_ticks() const {
+  return description_.role() == pb::NODE_ROLE_SIMULATOR ||
+         description_.role() == pb::NODE_ROLE_ROUTER;
+}
+
 bool ClusterClient::detect_rollback(NodeId node_id, const pb::LeaderAnnouncement& announcement) {
-  const bool holds_ticks =
-      description_.role() == pb::NODE_ROLE_SIMULATOR || description_.role() == pb::NODE_ROLE_ROUTER;
-  if (!holds_ticks || !announcement.is_leader() || !announcement.has_process_started_at_ns()) {
+  if (!holds_ticks() || !announcement.is_leader() || !announcement.has_process_started_at_ns()) {
     return false;
   }
   const PartitionId partition_id{announcement.partition_id()};
@@ -693,6 +715,7 @@ void ClusterClient::record_announcement(NodeId node_id,
 
 void ClusterClient::notify_leader_changed(PartitionId partition_id) {
   if (partition_id == kControllerPartitionId) {
+    retain_map_state(leaders_[partition_id].term);
     next_report_time_ = {};
     unconfirmed_map_.reset();
   }

@@ -11,6 +11,7 @@
 #include "cluster/cpu_usage_window.hpp"
 #include "cluster/lateness.hpp"
 #include "cluster/neighborhood.hpp"
+#include "cluster/retained_map_state.hpp"
 #include "cluster/rollback_detector.hpp"
 #include "cluster/term_end_table.hpp"
 #include "net/peer_network.hpp"
@@ -178,6 +179,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// `message` must carry `last_request_id_`.
   void send_controller_request(const pb::ControllerMessage& message, NodeRequestCallback callback);
   void finish_node_request(const pb::NodeResponse& response);
+  /// Retains the state of `map_` if `controller_term` is of a later generation.
+  void retain_map_state(Term controller_term);
+  [[nodiscard]] bool holds_ticks() const;
   void receive_map(NodeId sender_id, pb::ClusterMap&& map);
   void install_map(NodeId sender_id, pb::ClusterMap&& map);
   /// Sends the map to the linked nodes that the controller does not reach. They still serve, and
@@ -211,6 +215,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Of each node that has sent an announcement.
   std::map<NodeId, ProcessStart> process_starts_;
   TermEndTable term_ends_;
+  RetainedMapState retained_state_;
   RollbackDetector rollback_detector_;
   Instant start_time_ = environment_.get_time();
   /// The announcements of the partitions that this node leads.

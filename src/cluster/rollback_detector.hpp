@@ -4,32 +4,23 @@
 
 #include "base/log_generation.hpp"
 #include "base/time.hpp"
+#include "proto/cluster.pb.h"
 
 namespace tickarena {
 
-/// Detects from leader announcements that the sequencers have returned to older disks.
-///
-/// A majority has synced a term before its leader announces it. A process that starts after that
-/// can lead this term or a lower one only if that majority has lost its state.
+/// Detects that the sequencers have returned to older disks.
 class RollbackDetector {
  public:
   /// Records a leader whose process started at `process_start_time` or later, on the local clock.
-  /// Returns true if that proves a rollback, and then forgets all earlier leaders.
+  /// Returns true if that proves a rollback, and then forgets all earlier leaders and plans.
+  ///
+  /// A majority has synced a term before its leader announces it. A process that starts after that
+  /// can lead this term or a lower one only if that majority has lost its state.
   [[nodiscard]] bool add_leader(PartitionId partition_id, Term term, Instant process_start_time,
-                                Instant now) {
-    const auto known = highest_terms_.find(partition_id);
-    const bool is_higher = known == highest_terms_.end() || term > known->second.term;
-    // A majority that a forced recovery abandoned can also restart, and elect a leader.
-    const bool is_rollback = !is_higher && process_start_time > known->second.received_at &&
-                             get_generation(term) == get_generation(known->second.term);
-    if (is_rollback) {
-      highest_terms_.clear();
-    }
-    if (is_higher || is_rollback) {
-      highest_terms_[partition_id] = {term, now};
-    }
-    return is_rollback;
-  }
+                                Instant now);
+  /// As add_leader(), for a map that lacks the RecoveryPlan of an earlier one. A sequencer with
+  /// that plan is not healthy in a lower generation, so a healthy majority has lost its state.
+  [[nodiscard]] bool add_map(const pb::ClusterMap& map);
 
  private:
   struct AnnouncedTerm {
@@ -38,6 +29,8 @@ class RollbackDetector {
   };
 
   std::map<PartitionId, AnnouncedTerm> highest_terms_;
+  /// The last entry that had the highest plan of each partition.
+  std::map<PartitionId, pb::PartitionEntry> recovered_partitions_;
 };
 
 }  // namespace tickarena

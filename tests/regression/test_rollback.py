@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 import signal
-import unittest
 
 from backup_fixture import BackupClusterTest
 from client import messages, payloads
@@ -120,12 +119,7 @@ class RollbackBesideRunningSimulatorsTest(RollbackTest):
                     self.assertLessEqual(read_header(reader).tick, old_tick)
         await self.open_live_view(cluster.sign_token(role="student", sub="bo", arena=self.arena_id))
 
-
-class RollbackOfForcedRecoveryTest(RollbackTest):
-    """A known issue: a simulator ignores a leader of an earlier generation."""
-
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_arena_resumes_in_the_earlier_generation(self):
         cluster = self.cluster
         survivor_id, *lost_ids = cluster.sequencers
         self.erase_sequencers(lost_ids)
@@ -138,16 +132,4 @@ class RollbackOfForcedRecoveryTest(RollbackTest):
         await wait_until(are_all_forced)
         cluster.start_nodes(lost_ids)
         await self.wait_for_verification()
-        self.roll_back_sequencers()
-        try:
-            await asyncio.wait_for(self.wait_for_verification(), 8)
-            self.has_resumed = True
-        except TimeoutError:
-            self.has_resumed = False
-            cluster.kill_nodes(cluster.simulators)
-            cluster.start_nodes(cluster.simulators)
-            await self.wait_for_verification()
-
-    @unittest.expectedFailure
-    def test_arena_resumes(self):
-        self.assertTrue(self.has_resumed)
+        await self.check_rollback(restart_count=0)

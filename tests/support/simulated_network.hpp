@@ -25,6 +25,8 @@ class SimulatedNetwork {
   void set_blocked(const std::string& source_host, const std::string& target_host, bool is_blocked);
   /// Blocks or unblocks both directions between `host` and every other host.
   void set_isolated(const std::string& host, bool is_isolated);
+  [[nodiscard]] bool is_blocked(const std::string& source_host,
+                                const std::string& target_host) const;
   /// Adds `delay` to the latency of one direction.
   void set_delay(const std::string& source_host, const std::string& target_host, Duration delay);
   /// Removes all blocks, isolations and delays.
@@ -90,8 +92,6 @@ class SimulatedNetwork {
   void schedule_delivery(Endpoint& receiver);
   void deliver_segment(StreamId stream_id);
   void release_capacity(StreamId sender_id, size_t size);
-  [[nodiscard]] bool is_blocked(const std::string& source_host,
-                                const std::string& target_host) const;
   Duration draw_latency(const std::string& source_host, const std::string& target_host);
 
   using HostPair = std::pair<std::string, std::string>;

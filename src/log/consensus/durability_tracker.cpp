@@ -9,7 +9,7 @@ namespace tickarena::raft {
 bool DurabilityTracker::needs_write(bool is_recovered) const {
   return written_term_ != state_.term || state_.log.has_unwritten_entries() ||
          written_crash_vector_hash_ != state_.crash_vector.get_hash() ||
-         written_promise_ != state_.get_pending_promise() || has_written_recovery_ != is_recovered;
+         has_written_recovery_ != is_recovered;
 }
 
 void DurabilityTracker::begin_write(pb::WalRecord& record, bool is_recovered) {
@@ -28,8 +28,6 @@ void DurabilityTracker::begin_write(pb::WalRecord& record, bool is_recovered) {
     encode(state_.lost_position, *record.mutable_lost_position());
   }
   record.set_term(state_.term.value);
-  written_promise_ = state_.get_pending_promise();
-  record.set_promised_generation(written_promise_);
   encode(state_.committed, *record.mutable_committed());
   log.begin_write(record);
   if (record.is_complete() || crash_vector_hash != written_crash_vector_hash_) {

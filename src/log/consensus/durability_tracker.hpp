@@ -40,7 +40,6 @@ class DurabilityTracker {
   std::optional<Term> written_term_;
   uint64_t written_crash_vector_hash_;
   /// True once a write has begun after recovery. Only its completion may create the marker.
-  uint64_t written_promise_ = 0;
   bool has_written_recovery_ = false;
   Term durable_term_;
   bool is_writing_ = false;

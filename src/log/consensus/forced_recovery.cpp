@@ -5,11 +5,6 @@
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
-namespace {
-
-constexpr uint64_t kReplicationFactorMax = 5;
-
-}  // namespace
 
 Result<void> ForcedRecovery::check_best_log() const {
   for (const auto& [node_id, answer] : recovery_.get_answers()) {
@@ -40,7 +35,65 @@ Result<ForcedRecoveryReport> ForcedRecovery::make_report() const {
       "with their acknowledged commands.",
       state_.node_id, state_.partition_id, last.index, last.term, committed.index,
       fmt::join(missing_ids, ", "), last.index);
+  if (!missing_ids.empty() || last == Position{}) {
+    report.description +=
+        " If members with a log are only cut off, what they acknowledge until they learn of this "
+        "recovery is lost too; `tickarena log export` turns their logs into backups.";
+  }
+  if (last > committed) {
+    report.description +=
+        " Commands in the later entries are applied even if clients were told that they were not "
+        "saved, unless a running node remembers that.";
+  }
+  if (const pb::RecoveryPlan& plan = get_latest_plan();
+      plan.generation() > get_generation(state_.term)) {
+    report.description += fmt::format(
+        " This replaces the forced recovery on node {}, and anything that it has saved.",
+        plan.survivor_id());
+  }
+  if (state_.partition_id == kControllerPartitionId) {
+    report.description +=
+        " Lost revocations, key changes and partitions are restored only from nodes that still "
+        "know them.";
+  }
   return report;
+}
+
+const pb::RecoveryPlan& ForcedRecovery::get_latest_plan() const {
+  const pb::RecoveryPlan* latest = &state_.plan;
+  for (const auto& [node_id, answer] : recovery_.get_answers()) {
+    if (answer.synced_plan.generation() > latest->generation()) {
+      latest = &answer.synced_plan;
+    }
+  }
+  return *latest;
+}
+
+void ForcedRecovery::start_request(uint64_t first_round) {
+  if (request_) {
+    return;
+  }
+  request_.emplace();
+  request_->set_partition_id(state_.partition_id.value);
+  request_->set_log_id(state_.log_id.value);
+  request_->set_previous_generation(
+      std::max({get_generation(state_.term), state_.superseding_generation,
+                get_latest_plan().generation()}));
+  request_->set_survivor_id(state_.node_id.value);
+  request_->set_request_id(state_.context.generate_random());
+  request_->set_last_term(state_.log.get_last().term.value);
+  request_->set_last_index(state_.log.get_last_index().value);
+  first_round_ = first_round;
+  responders_.clear();
+  are_responders_stable_ = false;
+  cancelling_node_id_.reset();
+}
+
+void ForcedRecovery::cancel_request(NodeId node_id) {
+  request_.reset();
+  cancelling_node_id_ = node_id;
+  record_coverage("recovery.force_cancelled");
+  spdlog::warn("Partition {}: {}", state_.partition_id, describe_request());
 }
 
 bool ForcedRecovery::has_intact_majority() const {
@@ -49,96 +102,113 @@ bool ForcedRecovery::has_intact_majority() const {
     return node_id == state_.node_id
                ? recovery_.is_complete()
                : answer != recovery_.get_answers().end() && answer->second.is_intact &&
-                     answer->second.round >= *first_round_;
+                     answer->second.round >= first_round_;
   });
 }
 
-bool ForcedRecovery::reaches_new_majority(uint64_t promised_generation) const {
+bool ForcedRecovery::reaches_new_majority(const AnswerPredicate& predicate) const {
   const size_t responder_count = std::ranges::count_if(state_.desired_ids, [&](NodeId node_id) {
     const auto answer = recovery_.get_answers().find(node_id);
-    return answer != recovery_.get_answers().end() && answer->second.round >= *first_round_ &&
-           answer->second.promised_generation >= promised_generation &&
-           !answer->second.has_foreign_data && state_.context.is_alive(node_id);
+    return answer != recovery_.get_answers().end() && answer->second.round >= first_round_ &&
+           !answer->second.has_foreign_data && state_.context.is_alive(node_id) &&
+           predicate(answer->second);
   });
   return !state_.desired_ids.empty() &&
          responder_count + 1 >= get_majority_size(state_.desired_ids.size());
 }
 
+bool ForcedRecovery::has_enough_responders() const {
+  // A minority serves nothing, and its plan would only end a majority that is cut off.
+  return reaches_new_majority([](const Recovery::Answer& /*answer*/) { return true; }) &&
+         recovery_.find_missing_voters() == recovery_.find_unreachable_voters();
+}
+
+const pb::RecoveryPlan* ForcedRecovery::find_plan_request() const {
+  return request_ && are_responders_stable_ && !has_plan() && has_enough_responders() ? &*request_
+                                                                                      : nullptr;
+}
+
+bool ForcedRecovery::is_superseded_by(const pb::RecoveryPlan& plan) const {
+  if (!has_plan()) {
+    return !is_own_plan(plan) && plan.generation() > request_->previous_generation();
+  }
+  // Two survivors of the controller can propose one generation. At most one gets a majority.
+  const auto is_rival = [&](const pb::RecoveryPlan& other) {
+    return !is_own_plan(other) && other.generation() == state_.plan.generation();
+  };
+  return plan.generation() > state_.plan.generation() ||
+         (is_rival(plan) && !reaches_new_majority([&](const Recovery::Answer& answer) {
+            return !is_rival(answer.synced_plan);
+          }));
+}
+
+void ForcedRecovery::on_plan_changed() {
+  if (request_ && is_superseded_by(state_.plan)) {
+    cancel_request({state_.plan.survivor_id()});
+  }
+}
+
+void ForcedRecovery::handle_refusal(const pb::RecoveryRefusal& refusal) {
+  if (request_ && refusal.request_id() == request_->request_id()) {
+    cancel_request({refusal.node_id()});
+  }
+}
+
 std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
                                                    const pb::RaftMessage& message) {
-  if (!first_round_ || message.round() < *first_round_) {
+  if (!request_ || message.round() < first_round_) {
     return std::nullopt;
   }
   const pb::RecoveryResponse& response = message.recovery_response();
-  // Of two survivors with equal logs, the one with the lower node id continues.
-  const auto has_precedence = [&](NodeId node_id, const pb::LogPosition& last) {
-    return node_id != NodeId{} && node_id < state_.node_id && decode(last) == state_.log.get_last();
-  };
-  const bool is_outranked =
-      (response.planned_generation() != 0 && has_precedence(sender_id, response.last())) ||
-      has_precedence({response.forced_peer_id()}, response.best_peer_last());
-  // In a retry, this member is itself the recent leader and the majority of the voters.
   const bool is_unnecessary =
-      is_outranked || (!is_retry_ && (response.has_leader() || has_intact_majority()));
+      !state_.is_fenced() && (response.has_leader() || has_intact_majority());
   // The best survivor may be linked only to the sender.
-  if (is_unnecessary || decode(response.best_peer_last()) > state_.log.get_last() ||
-      !check_best_log()) {
-    cancel_request();
-    cancelling_node_id_ = sender_id;
-    record_coverage("recovery.force_cancelled");
-    spdlog::warn(
-        "Partition {}: forced recovery is cancelled, because the answer of node {} shows a leader, "
-        "a majority or a better survivor",
-        state_.partition_id, sender_id);
+  if (is_unnecessary || is_superseded_by(response.synced_plan()) ||
+      decode(response.best_peer_last()) > state_.log.get_last() || !check_best_log()) {
+    cancel_request(sender_id);
     return std::nullopt;
   }
-  // A new responder may bring a link to a better survivor, or complete an ordinary recovery whose
-  // election would race with the generation. The cluster map also opens links.
-  // A minority serves nothing, and its generation would only end a majority that is cut off.
+  // A new responder may bring a link to a better survivor, or complete an ordinary recovery that
+  // makes the plan unnecessary. The cluster map also opens links.
   const Instant now = state_.context.get_time();
   if (responders_.emplace(sender_id, message.crash_vector_hash()).second ||
-      !reaches_new_majority()) {
-    start_time_ = now + 2 * state_.get_idle_interval();
+      !has_enough_responders()) {
+    stable_time_ = now + 2 * state_.get_idle_interval();
+    if (has_plan() && !is_plan_committed(state_.plan)) {
+      // The responder may have promised this generation to another survivor, on a disk that is
+      // lost.
+      request_->set_previous_generation(state_.plan.generation());
+      request_->set_request_id(state_.context.generate_random());
+    }
   }
-  if (now < start_time_ || std::ranges::any_of(
-                               recovery_.find_missing_voters(),
-                               [&](NodeId node_id) { return state_.context.is_alive(node_id); })) {
+  are_responders_stable_ = now >= stable_time_;
+  // Every majority that could make a lower generation serve then includes a node with the plan.
+  if (!is_own_plan(state_.synced_plan) || !has_enough_responders() ||
+      !reaches_new_majority(
+          [&](const Recovery::Answer& answer) { return is_own_plan(answer.synced_plan); })) {
     return std::nullopt;
   }
-  // Every majority that could make a lower generation serve then includes a node with the promise.
-  const uint64_t generation = compute_generation();
-  if (!reaches_new_majority(generation)) {
-    return std::nullopt;
-  }
-  const Term term{generation << kGenerationShift};
-  first_round_.reset();
   record_coverage("recovery.forced");
-  return term;
+  return Term{state_.plan.generation() << kGenerationShift};
 }
 
-uint64_t ForcedRecovery::compute_generation() const {
-  if (!reaches_new_majority()) {
-    return 0;
+std::string ForcedRecovery::describe_request() const {
+  if (has_plan()) {
+    return "forced recovery waits until a majority of the desired voters has synced its plan";
   }
-  uint64_t known_generation = get_generation(state_.term);
-  // A survivor that is cut off may have started its planned generation. If that were the higher
-  // one, its return would end this one.
-  for (const auto& [node_id, answer] : recovery_.get_answers()) {
-    known_generation = std::max({known_generation, get_generation(answer.term),
-                                 answer.planned_generation, answer.peer_planned_generation});
+  if (find_plan_request() != nullptr) {
+    return "forced recovery waits for the controller to commit its plan";
   }
-  // The remainder keeps two voters from ever starting the same generation.
-  const NodeSet voter_ids = state_.log.get_configuration().get_all_voters();
-  uint64_t rank = std::distance(voter_ids.begin(), voter_ids.lower_bound(state_.node_id));
-  if (voter_ids == NodeSet{state_.node_id}) {
-    // Each forced survivor is its own only voter, so it keeps the remainder of its last generation.
-    rank = get_generation(state_.log.get_last().term);
+  if (request_) {
+    return "forced recovery waits for a second node, or a third of five, and the cluster map";
   }
-  uint64_t generation = std::max(known_generation + 1, generation_min_);
-  while (generation % kReplicationFactorMax != rank % kReplicationFactorMax) {
-    ++generation;
+  if (cancelling_node_id_) {
+    return fmt::format(
+        "forced recovery was cancelled: node {} knew of a leader, a majority, a better log or "
+        "another forced recovery; repeat it on the best log",
+        *cancelling_node_id_);
   }
-  return generation;
+  return {};
 }
 
 }  // namespace tickarena::raft

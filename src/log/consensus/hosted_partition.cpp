@@ -7,8 +7,6 @@
 namespace tickarena::raft {
 namespace {
 
-/// Leaves room for later generations after a clock that is far ahead.
-constexpr int64_t kClockGenerationMax = UINT32_MAX - (1 << 20);
 /// Further calls of request_read_index() fail with kOverloaded.
 constexpr size_t kConfirmationCountMax = 100'000;
 
@@ -33,11 +31,10 @@ HostedPartition::HostedPartition(HostContext& host, PartitionId partition_id,
 
 void HostedPartition::create_member(StoredLog stored) {
   stored.log_id = file_.log_id;
-  promised_generation_ = std::max(promised_generation_, stored.promised_generation);
-  stored.promised_generation = promised_generation_;
   member_.emplace(host_.raft_context, host_.options, partition_id_, host_.node_id,
                   std::move(stored), file_.tombstone);
   member_->set_desired_voters(desired_ids_);
+  on_plans_changed();
   on_disk_changed();
 }
 
@@ -109,10 +106,38 @@ Result<ForcedRecoveryReport> HostedPartition::force_recovery(bool is_dry_run) {
                       host_.node_id, partition_id_);
   }
   mark_dirty();
-  // Orders the generations of two survivors that do not know of each other's forced recovery.
-  const int64_t wall_time_s = host_.environment.get_wall_time().time_since_epoch().count();
-  return member_->force_recovery(is_dry_run,
-                                 std::clamp<int64_t>(wall_time_s, 0, kClockGenerationMax));
+  return member_->force_recovery(is_dry_run);
+}
+
+void HostedPartition::add_plan(const pb::RecoveryPlan& plan) {
+  if (plan.partition_id() == partition_id_.value && host_.plans.add_plan(plan)) {
+    on_plans_changed();
+  }
+}
+
+void HostedPartition::learn_plan(const pb::RaftMessage& message) {
+  if (message.has_recovery_request()) {
+    add_plan(message.recovery_request().plan());
+  } else if (message.has_recovery_response() &&
+             is_plan_committed(message.recovery_response().synced_plan())) {
+    add_plan(message.recovery_response().synced_plan());
+  }
+}
+
+void HostedPartition::propose_controller_plan() {
+  if (const pb::RecoveryPlan* request = find_plan_request()) {
+    // The promises of a majority take the place of the comparison.
+    add_plan(*make_recovery_plan(*request, request->previous_generation(),
+                                 host_.environment.get_wall_time()));
+  }
+}
+
+void HostedPartition::on_plans_changed() {
+  if (member_) {
+    member_->set_plans(host_.plans.get_plan(partition_id_, file_.log_id),
+                       host_.plans.get_synced_plan(partition_id_, file_.log_id));
+    mark_dirty();
+  }
 }
 
 Result<bool> HostedPartition::declare_lost(const NodeSet& node_ids, bool is_dry_run) {
@@ -148,7 +173,7 @@ std::optional<PartitionStatus> HostedPartition::get_status() const {
     status.role = MemberRole::kFailed;
     status.problem =
         "the controller lost its record of this log and created the partition again; stop this "
-        "node, keep its data directory, and start it on an empty one";
+        "node, save its arenas with `tickarena log export`, and start it on an empty directory";
   } else if (!host_.is_disk_working) {
     status.problem = "the WAL cannot be written";
   } else if (host_.is_disk_full) {

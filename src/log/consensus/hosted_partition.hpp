@@ -7,6 +7,7 @@
 
 #include "log/consensus/log_host.hpp"
 #include "log/consensus/log_store.hpp"
+#include "log/consensus/plan_store.hpp"
 #include "log/consensus/raft_member.hpp"
 
 namespace tickarena::raft {
@@ -23,6 +24,7 @@ struct HostContext {
   uint64_t process_nonce;
   RestartMarkerTable markers;
   const StoreIdentity& identity;
+  PlanStore& plans;
   bool is_disk_working = true;
   bool is_disk_full = false;
   /// Snapshots are spaced out, because each one occupies the event loop.
@@ -52,6 +54,16 @@ class HostedPartition {
   void request_read_index(LogHost::ReadIndexCallback callback);
   void request_snapshot();
   Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
+  [[nodiscard]] const pb::RecoveryPlan* find_plan_request() const {
+    return member_ ? member_->find_plan_request() : nullptr;
+  }
+  /// See LogHost::add_plan(). Ignores a plan of another partition.
+  void add_plan(const pb::RecoveryPlan& plan);
+  void handle_refusal(const pb::RecoveryRefusal& refusal) {
+    if (member_) {
+      member_->handle_refusal(refusal);
+    }
+  }
   [[nodiscard]] std::vector<EntryDigest> find_term_ends() const {
     return member_ ? member_->get_log().find_term_ends() : std::vector<EntryDigest>{};
   }
@@ -73,6 +85,7 @@ class HostedPartition {
                              bool has_foreign_data);
   void on_peer_changed(NodeId node_id);
   void on_disk_changed();
+  void on_plans_changed();
   void mark_dirty();
 
   /// Runs the member's timers and sends its messages.
@@ -111,8 +124,10 @@ class HostedPartition {
   /// Starts a member of `log_id` with an empty log, unless a tombstone is still being written.
   void join_log(LogId log_id);
   void remove_member();
-  /// Records the generation that a recovery request in `message` plans, if any.
-  void promise_generation(const pb::RaftMessage& message);
+  /// Stores the plan that `message` asks this node to promise, or shows to be committed.
+  void learn_plan(const pb::RaftMessage& message);
+  /// The controller has no higher authority, so its survivor assigns the generation itself.
+  void propose_controller_plan();
   void store_marker();
   [[nodiscard]] bool is_invitation(const pb::RaftMessage& message) const;
   [[nodiscard]] bool is_serving() const;
@@ -142,8 +157,6 @@ class HostedPartition {
   LogId assigned_log_id_;
   bool is_pending_ = false;
   bool is_established_ = false;
-  /// See RaftMessage.promised_generation. Outlives `member_`, which a new generation replaces.
-  uint64_t promised_generation_ = 0;
   /// True if the member has data of a log other than the established one. It is out of service.
   bool has_log_conflict_ = false;
   std::optional<RaftMember> member_;

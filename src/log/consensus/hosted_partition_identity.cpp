@@ -77,14 +77,6 @@ bool HostedPartition::is_invitation(const pb::RaftMessage& message) const {
          get_generation(position.term) >= get_generation(file_.term);
 }
 
-void HostedPartition::promise_generation(const pb::RaftMessage& message) {
-  promised_generation_ =
-      std::max(promised_generation_, message.recovery_request().planned_generation());
-  if (member_) {
-    member_->set_promised_generation(promised_generation_);
-  }
-}
-
 void HostedPartition::receive(NodeId sender_id, pb::RaftMessage& message) {
   if (!member_ && is_invitation(message)) {
     record_coverage("membership.member_joined");
@@ -93,11 +85,14 @@ void HostedPartition::receive(NodeId sender_id, pb::RaftMessage& message) {
   if (member_ && message.log_id() != file_.log_id.value) {
     receive_foreign_message(sender_id, message);
   } else if (member_) {
-    promise_generation(message);
+    learn_plan(message);
     if (state_machine_ != nullptr) {
       member_->set_applied_state(applied_index_, state_machine_->is_backfilled());
     }
     member_->receive(sender_id, message);
+    if (partition_id_ == kControllerPartitionId) {
+      propose_controller_plan();
+    }
     mark_dirty();
   } else if (message.has_recovery_request()) {
     answer_without_member(sender_id, message, /*has_foreign_data=*/false);
@@ -133,8 +128,9 @@ void HostedPartition::answer_without_member(NodeId sender_id, const pb::RaftMess
   answer.set_log_id(message.log_id());
   answer.set_round(message.round());
   if (!has_foreign_data) {
-    promise_generation(message);
-    answer.set_promised_generation(promised_generation_);
+    learn_plan(message);
+    *answer.mutable_recovery_response()->mutable_synced_plan() =
+        host_.plans.get_synced_plan(partition_id_, {message.log_id()});
   }
   answer.set_crash_vector_hash(host_.process_nonce + file_.removal_count);
   pb::RecoveryResponse& response = *answer.mutable_recovery_response();

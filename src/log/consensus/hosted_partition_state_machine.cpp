@@ -20,11 +20,6 @@ size_t HostedPartition::update_state_machine(size_t bytes_max) {
   if (failure_.empty() && member_->has_diverged()) {
     fail("its log contradicts the leader's; more disks were lost than the partition tolerates");
   }
-  if (failure_.empty() && member_->has_rival_generation()) {
-    fail(
-        "another member was recovered by force while this one's majority worked; the log is kept "
-        "until this node restarts, so copy its data directory first");
-  }
   if (failure_.empty() && state_machine_ == nullptr) {
     start_state_machine();
   }

@@ -26,18 +26,20 @@ constexpr Duration kWalReviewInterval = 50ms;
 class WalLogHost final : public LogHost, private PeerHandler, private Poller {
  public:
   WalLogHost(Environment& environment, PeerNetwork& network, const LogOptions& options,
-             raft::LogStore store)
+             raft::LogStore store, const std::optional<pb::StoredRecoveryPlans>& stored_plans)
       : network_(network),
         options_(options),
         guard_(store.identity, store.wal->has_unreadable_segment()),
         transport_(environment, network, options_, guard_),
+        plans_(environment, stored_plans),
         context_{environment,
                  transport_,
                  options_,
                  network.get_node_id(),
                  environment.generate_random(),
                  std::move(store.markers),
-                 guard_.get_identity()},
+                 guard_.get_identity(),
+                 plans_},
         wal_(std::move(store.wal)),
         write_start_time_(transport_.get_time()) {
     for (auto& [partition_id, stored] : store.partitions) {
@@ -175,6 +177,35 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     return get_partition(partition_id).force_recovery(is_dry_run);
   }
 
+  [[nodiscard]] std::vector<pb::RecoveryPlan> get_plan_requests() const override {
+    std::vector<pb::RecoveryPlan> requests;
+    for (const auto& [partition_id, partition] : partitions_) {
+      if (const pb::RecoveryPlan* request = partition.find_plan_request();
+          request != nullptr && partition_id != kControllerPartitionId) {
+        requests.push_back(*request);
+      }
+    }
+    return requests;
+  }
+
+  void add_plan(const pb::RecoveryPlan& plan) override {
+    get_partition({plan.partition_id()}).add_plan(plan);
+  }
+
+  [[nodiscard]] std::vector<pb::RecoveryPlan> get_committed_plans() const override {
+    std::vector<pb::RecoveryPlan> plans;
+    for (const auto& [key, plan] : plans_.get_plans()) {
+      if (is_plan_committed(plan)) {
+        plans.push_back(plan);
+      }
+    }
+    return plans;
+  }
+
+  void handle_refusal(PartitionId partition_id, const pb::RecoveryRefusal& refusal) override {
+    get_partition(partition_id).handle_refusal(refusal);
+  }
+
   LossReport declare_lost(const std::vector<NodeId>& node_ids, bool is_dry_run) override {
     LossReport report;
     for (auto& [partition_id, partition] : partitions_) {
@@ -289,7 +320,8 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   Instant poll() override {
     transport_.update_clock();
     const Instant now = transport_.get_time();
-    const Instant retry_time = wal_->poll();
+    const Instant plan_retry_time = poll_plans();
+    const Instant retry_time = std::min(wal_->poll(), plan_retry_time);
     Instant deadline = transport_.get_detector().check_timeouts(now);
     report_peer_changes();
     check_disk();
@@ -318,6 +350,16 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     }
     deadline = context_.dirty_partitions.empty() ? std::min(deadline, partition_deadline_) : now;
     return std::min(retry_time, transport_.get_clock().convert_to_true_time(deadline));
+  }
+
+  Instant poll_plans() {
+    const Instant retry_time = plans_.poll(guard_.get_identity().history_id);
+    if (plans_.take_change()) {
+      for (auto& [partition_id, partition] : partitions_) {
+        partition.on_plans_changed();
+      }
+    }
+    return retry_time;
   }
 
   void mark_due_partitions() {
@@ -474,6 +516,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   /// True if the controller's last leader had another history.
   bool is_history_superseded_ = false;
   raft::PeerTransport transport_;
+  raft::PlanStore plans_;
   raft::HostContext context_;
   std::unique_ptr<Wal> wal_;
   std::vector<ProviderRange> providers_;
@@ -506,7 +549,15 @@ Result<std::unique_ptr<LogHost>> LogHost::open(Environment& environment, PeerNet
   }
   auto store = raft::open_log_store(environment, options, {network.get_node_id()});
   TICKARENA_RETURN_IF_ERROR(store);
-  return std::make_unique<WalLogHost>(environment, network, options, std::move(*store));
+  const auto plans = raft::read_recovery_plans(environment.get_file_system());
+  TICKARENA_RETURN_IF_ERROR(plans);
+  // The damaged file may have fenced any member, so none is intact.
+  for (auto& [partition_id, partition] : store->partitions) {
+    if (!*plans && partition.log) {
+      partition.log->marker.reset();
+    }
+  }
+  return std::make_unique<WalLogHost>(environment, network, options, std::move(*store), *plans);
 }
 
 }  // namespace tickarena

@@ -11,6 +11,7 @@
 #include "log/consensus/partition_status.hpp"
 #include "log/consensus/state_machine.hpp"
 #include "net/peer_network.hpp"
+#include "proto/recovery.pb.h"
 
 namespace tickarena {
 
@@ -106,12 +107,21 @@ class LogHost : public HistoryStore {
   virtual void record_term_end(PartitionId partition_id, const EntryDigest& term_end) = 0;
 
   /// The operator's last resort for a partition that has lost its majority for good: this member
-  /// becomes the only voter once it reaches a majority of the desired ones, then adds them.
-  /// Acknowledged entries may be lost. An answer with a leader or a better log cancels it. With
-  /// `is_dry_run` it only returns the report. Fails if the partition has or just had a leader,
-  /// or if a reachable member has a better log, which the error then names.
+  /// becomes the only voter once a majority of the desired ones has synced its RecoveryPlan, then
+  /// adds them. Acknowledged entries may be lost. A leader, a better log or another plan cancels
+  /// it. With `is_dry_run` it only returns the report. Fails if the partition has or just had a
+  /// leader, or if a reachable member has a better log, which the error then names.
   virtual Result<ForcedRecoveryReport> force_recovery(PartitionId partition_id,
                                                       bool is_dry_run) = 0;
+  /// Returns the requests of force_recovery() for which the controller has to commit a plan.
+  [[nodiscard]] virtual std::vector<pb::RecoveryPlan> get_plan_requests() const = 0;
+  /// Stores a `plan` that the controller has committed, unless this node has a later one. A local
+  /// member of a lower generation stops serving.
+  virtual void add_plan(const pb::RecoveryPlan& plan) = 0;
+  /// Returns the latest plan of each arena partition that this node has stored.
+  [[nodiscard]] virtual std::vector<pb::RecoveryPlan> get_committed_plans() const = 0;
+  /// Cancels the request that `refusal` names, if it is pending on this node.
+  virtual void handle_refusal(PartitionId partition_id, const pb::RecoveryRefusal& refusal) = 0;
 };
 
 }  // namespace tickarena

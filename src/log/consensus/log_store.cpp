@@ -103,7 +103,6 @@ void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& pa
   }
   stored.term = std::max(stored.term, term);
   stored.lost_position = decode(record.lost_position());
-  stored.promised_generation = record.promised_generation();
   stored.was_recovered |= record.is_recovered();
   stored.crash_vector.merge(CrashVector(record.crash_vector()));
   partition.pinned_sequence = partition.pinned_sequence.value_or(sequence);

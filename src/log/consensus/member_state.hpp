@@ -6,6 +6,7 @@
 #include "log/consensus/log_options.hpp"
 #include "log/consensus/partition_status.hpp"
 #include "log/consensus/raft_log.hpp"
+#include "log/consensus/recovery_plan.hpp"
 #include "log/consensus/response_rounds.hpp"
 #include "log/consensus/restart_marker.hpp"
 #include "net/peer_network.hpp"
@@ -54,13 +55,6 @@ struct StoredLog {
   bool has_unreadable_segment = false;
   /// The end of the log in the record with WalRecord.is_migration.
   std::optional<Position> migrated_position;
-  /// See RaftMessage.promised_generation.
-  uint64_t promised_generation = 0;
-
-  /// Returns `promised_generation`, or 0 if `term` has reached it.
-  [[nodiscard]] uint64_t get_pending_promise() const {
-    return promised_generation > get_generation(term) ? promised_generation : 0;
-  }
 
   /// Returns what the RestartMarkerTable must hold.
   [[nodiscard]] std::optional<RestartMarker> get_marker() const {
@@ -81,6 +75,26 @@ struct MemberState : StoredLog {
   std::vector<NodeId> desired_ids;
   LogIndex applied_index;
   bool is_backfilled = false;
+  /// The node's plan of this log, and the last one that it has synced. Empty if there is none.
+  pb::RecoveryPlan plan;
+  pb::RecoveryPlan synced_plan;
+  /// The highest RaftMessage.promised_generation that this member has received as sole survivor.
+  uint64_t superseding_generation = 0;
+
+  /// Returns true from the start of a forced recovery on this member until it adds voters.
+  [[nodiscard]] bool is_sole_survivor() const {
+    const Configuration& configuration = log.get_configuration();
+    return configuration.is_reduced && get_generation(term) > 0 &&
+           configuration.get_all_voters() == NodeSet{node_id};
+  }
+
+  /// Returns true if a plan has ended this member's generation. It then keeps its log and answers
+  /// recovery requests, but does not vote, lead or follow. A plan that is not committed may never
+  /// start, so it ends only a generation that has not served.
+  [[nodiscard]] bool is_fenced() const {
+    return std::max(plan.generation(), superseding_generation) > get_generation(term) &&
+           (is_plan_committed(plan) || is_sole_survivor());
+  }
 
   /// Returns a message of this member's partition, term and round, without a body.
   [[nodiscard]] pb::RaftMessage make_message() const {
@@ -91,7 +105,9 @@ struct MemberState : StoredLog {
     message.set_loss_count(incarnation.loss_count);
     message.set_log_id(log_id.value);
     message.set_has_entries(log.get_last_index() != LogIndex{});
-    message.set_promised_generation(get_pending_promise());
+    if (plan.generation() > get_generation(term)) {
+      message.set_promised_generation(plan.generation());
+    }
     return message;
   }
 

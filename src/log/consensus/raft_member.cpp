@@ -67,8 +67,7 @@ Instant RaftMember::poll_role() {
 }
 
 Instant RaftMember::send_recovery_requests() {
-  return recovery_.send_requests(
-      forced_recovery_.is_pending() ? forced_recovery_.compute_generation() : 0);
+  return recovery_.send_requests(forced_recovery_.has_plan());
 }
 
 void RaftMember::finish_write() {
@@ -154,7 +153,7 @@ void RaftMember::abandon_log(Removal removal, std::string_view reason) {
   removal_ = std::move(removal);
 }
 
-Result<ForcedRecoveryReport> RaftMember::force_recovery(bool is_dry_run, uint64_t generation_min) {
+Result<ForcedRecoveryReport> RaftMember::force_recovery(bool is_dry_run) {
   const PartitionId partition_id = state_.partition_id;
   if (has_leader() ||
       state_.context.get_time() < follower_.get_leader_time() + state_.get_member_timeout()) {
@@ -169,7 +168,7 @@ Result<ForcedRecoveryReport> RaftMember::force_recovery(bool is_dry_run, uint64_
   auto report = forced_recovery_.make_report();
   if (report && !is_dry_run) {
     spdlog::warn("Forced recovery: {}", report->description);
-    forced_recovery_.start_request(state_.rounds.start_round(), generation_min);
+    forced_recovery_.start_request(state_.rounds.start_round());
     recovery_.expedite();
   }
   return report;
@@ -203,23 +202,24 @@ void RaftMember::start_generation(Term term) {
   become_leader({.voter_ids = {state_.node_id}, .is_reduced = true});
 }
 
-void RaftMember::retry_superseded_generation(uint64_t promised_generation) {
-  const uint64_t generation = get_generation(state_.term);
-  if (!leadership_ || generation == 0 || promised_generation <= generation) {
+void RaftMember::set_plans(const pb::RecoveryPlan& plan, const pb::RecoveryPlan& synced_plan) {
+  state_.plan = plan;
+  state_.synced_plan = synced_plan;
+  forced_recovery_.on_plan_changed();
+  if (forced_recovery_.has_plan()) {
+    recovery_.expedite();
+  }
+  enforce_fence();
+}
+
+void RaftMember::enforce_fence() {
+  if (!state_.is_fenced()) {
     return;
   }
-  const Configuration& configuration = state_.log.get_configuration();
-  if (!configuration.is_reduced || configuration.get_all_voters() != NodeSet{state_.node_id}) {
-    return;
+  if (leadership_) {
+    resign({});
   }
-  record_coverage("recovery.force_retried");
-  spdlog::warn(
-      "Partition {}: repeating the forced recovery of generation {}, because another survivor "
-      "planned generation {}",
-      state_.partition_id, generation, promised_generation);
-  resign({});
-  forced_recovery_.start_retry(state_.rounds.start_round(), promised_generation + 1);
-  recovery_.expedite();
+  forget_leader({});
 }
 
 Result<bool> RaftMember::declare_lost(const NodeSet& node_ids, bool is_dry_run) {
@@ -263,7 +263,7 @@ void RaftMember::resign(NodeId successor_id) {
 bool RaftMember::can_campaign() const {
   // A state machine that is ahead of the log waits for a received snapshot to be installed.
   return recovery_.is_complete() && state_.log.get_configuration().is_voter(state_.node_id) &&
-         state_.applied_index <= state_.log.get_commit_index() && !forced_recovery_.is_retrying();
+         state_.applied_index <= state_.log.get_commit_index() && !state_.is_fenced();
 }
 
 Instant RaftMember::poll_election() {
@@ -306,22 +306,16 @@ Configuration RaftMember::make_first_configuration() const {
 void RaftMember::become_leader(const Configuration& configuration) {
   spdlog::info("Partition {}: leading term {}", state_.partition_id, state_.term);
   election_.on_leader_found();
-  forced_recovery_.cancel_request();
+  forced_recovery_.end_request();
   leadership_.emplace(state_, configuration);
 }
 
 bool RaftMember::admit_message(NodeId sender_id, const pb::RaftMessage& message) {
   if (const Term term{message.term()}; get_generation(term) > get_generation(state_.term)) {
-    // A majority that still works was abandoned by mistake, and may hold acknowledged entries.
-    const Configuration& configuration = state_.log.get_configuration();
-    has_rival_generation_ |=
-        has_recent_leader() && !configuration.is_empty() && !configuration.is_reduced;
-    if (!has_rival_generation_) {
-      // Only the tombstone may store `term`: next to this log or its stored data, it would make
-      // them look current.
-      record_coverage("recovery.log_abandoned");
-      abandon_log({.term = term}, "was recovered by force");
-    }
+    // Only the tombstone may store `term`: next to this log or its stored data, it would make
+    // them look current.
+    record_coverage("recovery.log_abandoned");
+    abandon_log({.term = term}, "was recovered by force");
     return false;
   }
   const bool is_from_non_member = message.has_recovery_response() && message.crash_vector().empty();
@@ -353,7 +347,13 @@ void RaftMember::receive(NodeId sender_id, pb::RaftMessage& message) {
     return;
   }
   recovery_.add_contact(sender_id);
-  retry_superseded_generation(message.promised_generation());
+  if (message.promised_generation() > state_.superseding_generation && state_.is_sole_survivor()) {
+    state_.superseding_generation = message.promised_generation();
+    enforce_fence();
+  }
+  if (state_.is_fenced() && !message.has_recovery_request() && !message.has_recovery_response()) {
+    return;
+  }
   switch (message.body_case()) {
     case pb::RaftMessage::kAppendRequest:
     case pb::RaftMessage::kSnapshotRequest:
@@ -426,7 +426,7 @@ void RaftMember::handle_leader_request(NodeId sender_id, pb::RaftMessage& messag
     has_diverged_ = true;
   }
   if (follower_.get_leader_id()) {
-    forced_recovery_.cancel_request();
+    forced_recovery_.end_request();
     election_.on_leader_found();
   }
 }
@@ -459,7 +459,7 @@ void RaftMember::handle_vote_request(NodeId sender_id, const pb::RaftMessage& me
     is_granted = is_granted && election_.grant_vote(sender_id);
     if (is_granted) {
       // The candidate has won its pre-vote, so the majority is back.
-      forced_recovery_.cancel_request();
+      forced_recovery_.end_request();
     }
   }
   pb::VoteResponse& response =
@@ -473,11 +473,8 @@ void RaftMember::handle_recovery_request(NodeId sender_id, const pb::RaftMessage
   membership_position_ = std::max(membership_position_, decode(request.membership_position()));
   pb::RecoveryResponse& response =
       *durability_.add_response(sender_id, message).mutable_recovery_response();
-  recovery_.fill_response(sender_id, response);
+  recovery_.fill_response(response);
   response.set_has_leader(has_recent_leader());
-  if (forced_recovery_.is_pending()) {
-    response.set_planned_generation(forced_recovery_.compute_generation());
-  }
   const RaftLog& log = state_.log;
   if (log.get_commit_index() > LogIndex{0} &&
       !log.is_member_since(log.get_commit_index(), sender_id)) {
@@ -556,14 +553,12 @@ PartitionStatus RaftMember::get_status() const {
 }
 
 std::string RaftMember::find_problem() const {
-  if (forced_recovery_.is_pending()) {
-    return "forced recovery waits for a second node, or a third of five, and the cluster map";
+  if (std::string description = forced_recovery_.describe_request(); !description.empty()) {
+    return description;
   }
-  if (const std::optional<NodeId> node_id = forced_recovery_.get_cancelling_node_id()) {
-    return fmt::format(
-        "forced recovery was cancelled: node {} knew of a leader, a majority or a better log; "
-        "repeat it on the best log",
-        *node_id);
+  if (state_.is_fenced() && state_.log.get_last() != Position{}) {
+    return "forced recovery has ended this log; if the partition stays without a leader, repeat "
+           "`tickarena log force-recovery` on the best log";
   }
   if (!recovery_.has_floor()) {
     if (const NodeSet node_ids = recovery_.find_foreign_nodes();

@@ -59,7 +59,8 @@ class RaftMember {
 
   void set_initial_voters(const NodeSet& node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids) { state_.desired_ids = node_ids; }
-  void set_promised_generation(uint64_t generation) { state_.promised_generation = generation; }
+  /// Takes the values of MemberState::plan and MemberState::synced_plan.
+  void set_plans(const pb::RecoveryPlan& plan, const pb::RecoveryPlan& synced_plan);
   void set_applied_state(LogIndex applied_index, bool is_backfilled);
   /// An unavailable member gives up leadership and ignores all messages.
   void set_available(bool is_available);
@@ -70,7 +71,14 @@ class RaftMember {
   uint64_t start_confirmation() { return state_.rounds.start_round(); }
   /// Requires is_established_leader().
   [[nodiscard]] uint64_t find_confirmed_round() const;
-  Result<ForcedRecoveryReport> force_recovery(bool is_dry_run, uint64_t generation_min);
+  Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
+  /// Returns the request of force_recovery() if it lacks only its plan.
+  [[nodiscard]] const pb::RecoveryPlan* find_plan_request() const {
+    return is_available_ && !removal_ ? forced_recovery_.find_plan_request() : nullptr;
+  }
+  void handle_refusal(const pb::RecoveryRefusal& refusal) {
+    forced_recovery_.handle_refusal(refusal);
+  }
   /// See LogHost::record_term_end().
   void record_term_end(const EntryDigest& term_end);
   /// See Recovery::declare_lost().
@@ -87,8 +95,6 @@ class RaftMember {
   [[nodiscard]] const std::optional<Removal>& get_removal() const { return removal_; }
   /// True if the leader's log contradicts an entry that this member knows to be committed.
   [[nodiscard]] bool has_diverged() const { return has_diverged_; }
-  /// True if a forced recovery took effect elsewhere while this member's generation was working.
-  [[nodiscard]] bool has_rival_generation() const { return has_rival_generation_; }
   [[nodiscard]] PartitionStatus get_status() const;
 
  private:
@@ -105,9 +111,8 @@ class RaftMember {
   void abandon_log(Removal removal, std::string_view reason);
   [[nodiscard]] std::string find_problem() const;
   void start_generation(Term term);
-  /// Repeats the forced recovery of a leader whose generation has not served yet and is below
-  /// `promised_generation`, which a survivor that is cut off may have started.
-  void retry_superseded_generation(uint64_t promised_generation);
+  /// Stops leading and following if MemberState::is_fenced().
+  void enforce_fence();
   Instant send_recovery_requests();
   [[nodiscard]] bool has_leader() const { return leadership_ || follower_.get_leader_id(); }
   [[nodiscard]] bool has_recent_leader() const {
@@ -134,7 +139,6 @@ class RaftMember {
 
   bool is_available_ = true;
   bool has_diverged_ = false;
-  bool has_rival_generation_ = false;
   /// A removal from before this position is out of date.
   Position membership_position_;
   /// A forced recovery discards the entries of this term that follow it.

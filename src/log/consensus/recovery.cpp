@@ -115,7 +115,7 @@ Recovery::Answer Recovery::make_own_answer() const {
           .lost_position = has_unknown_gap ? kUnknownLostPosition : state_.lost_position};
 }
 
-void Recovery::fill_response(NodeId recipient_id, pb::RecoveryResponse& response) const {
+void Recovery::fill_response(pb::RecoveryResponse& response) const {
   const Answer answer = make_own_answer();
   encode(answer.last, *response.mutable_last());
   encode(answer.configuration, *response.mutable_configuration());
@@ -133,17 +133,7 @@ void Recovery::fill_response(NodeId recipient_id, pb::RecoveryResponse& response
     }
   }
   encode(best_peer_last, *response.mutable_best_peer_last());
-  for (const auto& [node_id, peer_answer] : answers_) {
-    if (node_id == recipient_id || peer_answer.planned_generation == 0) {
-      continue;
-    }
-    response.set_peer_planned_generation(
-        std::max(response.peer_planned_generation(), peer_answer.planned_generation));
-    if (response.forced_peer_id() == 0 && peer_answer.last == best_peer_last &&
-        state_.context.is_alive(node_id)) {
-      response.set_forced_peer_id(node_id.value);
-    }
-  }
+  *response.mutable_synced_plan() = state_.synced_plan;
 }
 
 void Recovery::add_contact(NodeId node_id) {
@@ -300,9 +290,7 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .has_foreign_data = response.has_foreign_data(),
                        .lost_position = decode(response.lost_position()),
                        .has_known_history = response.has_known_history(),
-                       .planned_generation = response.planned_generation(),
-                       .peer_planned_generation = response.peer_planned_generation(),
-                       .promised_generation = message.promised_generation()};
+                       .synced_plan = response.synced_plan()};
   if (!floor_ && find_best_answer().configuration != previous_configuration) {
     record_coverage("recovery.newer_configuration");
     expedite();
@@ -382,7 +370,7 @@ void Recovery::force_completion() {
   contact_ids_.clear();
 }
 
-Instant Recovery::send_requests(uint64_t planned_generation) {
+Instant Recovery::send_requests(bool includes_plan) {
   const Instant now = state_.context.get_time();
   if (now < next_request_time_) {
     return next_request_time_;
@@ -391,7 +379,8 @@ Instant Recovery::send_requests(uint64_t planned_generation) {
     // The floor may only be lowered by answers that the present holders of the log give.
     state_.rounds.void_responses();
   }
-  next_request_time_ = now + (floor_ ? state_.get_idle_interval() : state_.get_idle_interval() / 5);
+  next_request_time_ = now + (floor_ && !includes_plan ? state_.get_idle_interval()
+                                                       : state_.get_idle_interval() / 5);
 
   const Answer best = find_best_answer();
   NodeSet recipient_ids = best.configuration.get_members();
@@ -404,7 +393,9 @@ Instant Recovery::send_requests(uint64_t planned_generation) {
     }
     pb::RaftMessage message = state_.make_message();
     pb::RecoveryRequest& request = *message.mutable_recovery_request();
-    request.set_planned_generation(planned_generation);
+    if (includes_plan) {
+      *request.mutable_plan() = state_.plan;
+    }
     state_.crash_vector.encode(*message.mutable_crash_vector());
     if (best.configuration.is_member(node_id)) {
       encode(best.last, *request.mutable_membership_position());

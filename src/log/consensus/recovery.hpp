@@ -29,9 +29,7 @@ class Recovery {
     bool has_foreign_data = false;
     Position lost_position;
     bool has_known_history = false;
-    uint64_t planned_generation = 0;
-    uint64_t peer_planned_generation = 0;
-    uint64_t promised_generation = 0;
+    pb::RecoveryPlan synced_plan;
   };
 
   /// `tombstone` is where this node last left the partition, if it ever did.
@@ -69,7 +67,7 @@ class Recovery {
   /// 0.1.0 has demoted a voter.
   [[nodiscard]] bool needs_unreachable_minority() const;
 
-  void fill_response(NodeId recipient_id, pb::RecoveryResponse& response) const;
+  void fill_response(pb::RecoveryResponse& response) const;
   /// Adds a node to ask: one that has contacted this member knows of its partition.
   void add_contact(NodeId node_id);
   /// Returns the term to adopt if this answer has established the floor.
@@ -86,8 +84,8 @@ class Recovery {
   /// Sends the requests that are due, and returns the time of the next call. A member with a floor
   /// also asks while it has no leader: that is how it learns that it was removed, or that the only
   /// copy of the uncommitted entries up to its floor is gone.
-  /// `planned_generation` is that of a pending forced recovery, or 0.
-  Instant send_requests(uint64_t planned_generation);
+  /// With `includes_plan`, the recipients store MemberState::plan.
+  Instant send_requests(bool includes_plan);
 
  private:
   void start_incarnation();

@@ -7,6 +7,9 @@
 
 #include "base/assert.hpp"
 #include "base/coverage.hpp"
+#include "base/log_generation.hpp"
+#include "base/node_identity.hpp"
+#include "cluster/subject_revocations.hpp"
 #include "roles/controller/node_requests.hpp"
 
 namespace tickarena {
@@ -30,23 +33,6 @@ constexpr Duration kRemovalDelay = 1h;
 Duration scale_with_cluster(Duration duration, size_t node_count) {
   return duration * std::max(static_cast<int64_t>(node_count), kFullRateNodeCount) /
          kFullRateNodeCount;
-}
-
-using Revocations = google::protobuf::RepeatedPtrField<pb::SubjectRevocation>;
-
-void merge_revocations(const Revocations& revocations, std::map<std::string, int64_t>& times) {
-  for (const pb::SubjectRevocation& revocation : revocations) {
-    int64_t& time = times[revocation.subject()];
-    time = std::max(time, revocation.revoked_at_unix_s());
-  }
-}
-
-void write_revocations(const std::map<std::string, int64_t>& times, Revocations& revocations) {
-  for (const auto& [subject, time] : times) {
-    pb::SubjectRevocation& revocation = *revocations.Add();
-    revocation.set_subject(subject);
-    revocation.set_revoked_at_unix_s(time);
-  }
 }
 
 tl::unexpected<Error> make_no_leader_error() {
@@ -121,6 +107,7 @@ void Controller::on_leadership_gained(Term term) {
   const Instant now = environment_.get_time();
   leadership_ = Leadership{.term = term, .next_rebalance_time = now + options_.rebalance_interval};
   leadership_->reports_complete_time = now + kReportTimeout;
+  leadership_->is_collecting = get_generation(term) > get_generation({cluster_.get_map().term()});
   // The last map stands in for the reports that have not arrived yet.
   for (const auto& [node_id, description] : nodes_) {
     NodeStatus& status = leadership_->statuses[node_id];
@@ -285,7 +272,11 @@ void Controller::answer_partition_query(NodeId node_id, const pb::PartitionQuery
   }
   log_host_.request_read_index(kControllerPartitionId, [this, node_id, query](Result<void> result) {
     const auto entry = partitions_.find({query.partition_id()});
-    if (result &&
+    // After a forced recovery, the reports may know of more partitions than the log.
+    const bool is_reported =
+        query.partition_id() != kControllerPartitionId.value && leadership_ &&
+        query.partition_id() <= leadership_->tracker.get_last_partition_id().value;
+    if (result && !is_reported &&
         (entry == partitions_.end() || entry->second.phase() == pb::PARTITION_PHASE_PENDING)) {
       result =
           make_error(ErrorCode::kNotFound, "partition_id={} does not exist", query.partition_id());
@@ -330,10 +321,12 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
   status = {.last_seen_time = now,
             .last_usable_time = stays_unusable ? status.last_usable_time : now,
             .is_alive = true,
-            .load = report.load()};
+            .load = report.load(),
+            .has_reported = true};
   leadership_->tracker.record_report(node_id, report);
   leadership_->key_planner.record_report(report);
-  if (has_complete_reports()) {
+  leadership_->recovery.record_report(node_id, report);
+  if (has_complete_reports() || leadership_->is_collecting || !report.recovery_plans().empty()) {
     schedule_update();
   }
   if (report.requested_partition_count() > leadership_->requested_partition_count) {
@@ -387,7 +380,18 @@ Instant Controller::poll() {
       status.is_alive &= now - status.last_seen_time < kReportTimeout;
       if (!status.is_alive) {
         leadership_->tracker.forget_node(node_id);
+        leadership_->recovery.forget_node(node_id);
       }
+    }
+    if (leadership_->is_collecting && is_collection_complete(now)) {
+      record_coverage("controller.state_collected");
+      leadership_->is_collecting = false;
+      propose_changes(now);
+    }
+    // A map without the collected state would make a starting node accept revoked tokens.
+    if (leadership_->is_collecting ||
+        (leadership_->map_sequence == 0 && leadership_->has_unapplied_proposal)) {
+      return leadership_->next_update_time;
     }
     ++leadership_->map_sequence;
     cluster_.publish_map(make_map());
@@ -402,6 +406,17 @@ Instant Controller::poll() {
     }
   }
   return leadership_->next_update_time;
+}
+
+bool Controller::is_collection_complete(Instant now) const {
+  std::vector<NodeId> node_ids = network_.get_connected_nodes();
+  node_ids.push_back(network_.get_node_id());
+  return now >= leadership_->reports_complete_time ||
+         std::ranges::all_of(node_ids, [this](NodeId node_id) {
+           const auto status = leadership_->statuses.find(node_id);
+           return is_operator_id(node_id) ||
+                  (status != leadership_->statuses.end() && status->second.has_reported);
+         });
 }
 
 void Controller::propose_history() {
@@ -428,6 +443,11 @@ void Controller::propose_changes(Instant now) {
   add_next_request(update);
   leadership_->tracker.add_phase_changes(partitions_, update);
   add_initial_partition_count(update);
+  // A member that has not reported yet may lead, or have a better log.
+  if (update.partitions().empty() && is_collection_complete(now)) {
+    leadership_->recovery.add_plans(partitions_, leadership_->tracker, environment_.get_wall_time(),
+                                    update);
+  }
   if (update.partitions().empty()) {
     add_planned_partitions(now, update);
   }
@@ -504,6 +524,7 @@ PlannerInput Controller::make_planner_input(Instant now) {
   PlannerInput input{.replication_factor = options_.replication_factor,
                      .partitions_per_sequencer = options_.partitions_per_sequencer,
                      .allows_rebalancing = now >= leadership_->next_rebalance_time};
+  input.existing_partition_count = leadership_->tracker.get_last_partition_id().value;
   input.partition_count_min = std::max(leadership_->tracker.get_last_partition_id().value,
                                        leadership_->requested_partition_count);
   for (const auto& [node_id, description] : nodes_) {
@@ -576,6 +597,7 @@ pb::ClusterMap Controller::make_map() const {
     entry = partition;
     entry.set_has_no_log(environment_.get_time() >= leadership_->reports_complete_time &&
                          !leadership_->tracker.has_log(partition));
+    leadership_->recovery.add_refusals(leadership_->tracker, entry);
     if (const auto load = leadership_->partition_loads.find(partition_id);
         load != leadership_->partition_loads.end()) {
       *entry.mutable_load() = load->second;

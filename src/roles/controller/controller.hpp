@@ -11,6 +11,7 @@
 #include "roles/controller/key_planner.hpp"
 #include "roles/controller/key_store.hpp"
 #include "roles/controller/partition_planner.hpp"
+#include "roles/controller/partition_recovery.hpp"
 #include "roles/controller/partition_tracker.hpp"
 
 namespace tickarena {
@@ -47,6 +48,7 @@ class Controller final : private StateMachineProvider,
     Instant last_usable_time;
     bool is_alive = false;
     pb::NodeLoad load;
+    bool has_reported = false;
   };
 
   struct QueuedRequest {
@@ -70,6 +72,9 @@ class Controller final : private StateMachineProvider,
     std::map<PartitionId, pb::PartitionLoad> partition_loads;
     PartitionTracker tracker;
     KeyPlanner key_planner;
+    PartitionRecovery recovery;
+    /// True after a forced recovery, until the linked nodes have reported what they retain.
+    bool is_collecting = false;
     uint32_t requested_partition_count = 0;
     uint32_t initial_partition_count_max = UINT32_MAX;
     /// By then every live node has reported.
@@ -110,6 +115,8 @@ class Controller final : private StateMachineProvider,
   void add_next_request(pb::ControllerUpdate& update);
   void send_response(const QueuedRequest& queued, const Result<void>& result);
   void schedule_update();
+  /// Returns true once every linked node has reported to this leader, or has had the time to.
+  [[nodiscard]] bool is_collection_complete(Instant now) const;
   void propose_changes(Instant now);
   void propose_history();
   /// Call once `update` has the phase changes.

@@ -154,9 +154,20 @@ class Planner {
     }
   }
 
+  /// Their members are provisional, until a sequencer reports their logs.
+  void add_existing_partitions() {
+    if (input_.partitions.empty()) {
+      return;
+    }
+    for (size_t id = input_.partitions.size() + 1; id <= input_.existing_partition_count; ++id) {
+      changes_.push_back({{static_cast<uint32_t>(id)}, input_.partitions.front().node_ids});
+    }
+  }
+
   void create_partitions() {
     const size_t alive_count = count_live_nodes();
     if (alive_count < input_.replication_factor) {
+      add_existing_partitions();
       return;
     }
     const size_t partition_count = std::min<size_t>(

@@ -49,6 +49,8 @@ struct PlannerInput {
   bool allows_rebalancing = true;
   /// Partitions up to this id are created however few sequencers there are.
   size_t partition_count_min = 0;
+  /// Partitions up to this id exist already, so they also get members that are down.
+  size_t existing_partition_count = 0;
 };
 
 /// Returns a partition's work relative to that of an idle one.

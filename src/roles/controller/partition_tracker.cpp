@@ -19,6 +19,9 @@ void adopt_log(const pb::MemberReport& member, pb::PartitionEntry& partition) {
   }
   node_ids.Truncate(partition.desired_node_ids_size());
   *partition.mutable_desired_node_ids() = node_ids;
+  if (member.log_id() != partition.log_id()) {
+    partition.clear_recovery_plan();
+  }
   partition.set_log_id(member.log_id());
   partition.set_phase(pb::PARTITION_PHASE_ESTABLISHED);
 }
@@ -53,6 +56,18 @@ bool PartitionTracker::has_log(const pb::PartitionEntry& partition) const {
   return std::ranges::any_of(get_members(partition), [&](const auto& entry) {
     return entry.second.log_id() == partition.log_id();
   });
+}
+
+std::optional<NodeId> PartitionTracker::find_better_member(const pb::PartitionEntry& partition,
+                                                           const pb::RecoveryPlan& request) const {
+  for (const auto& [node_id, member] : get_members(partition)) {
+    if (node_id.value != request.survivor_id() && member.log_id() == request.log_id() &&
+        (member.is_leader() || std::pair(member.last_term(), member.last_index()) >
+                                   std::pair(request.last_term(), request.last_index()))) {
+      return node_id;
+    }
+  }
+  return std::nullopt;
 }
 
 bool PartitionTracker::has_leader(const pb::PartitionEntry& partition) const {

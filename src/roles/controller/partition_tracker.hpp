@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/time.hpp"
 #include "log/consensus/partition_status.hpp"
@@ -23,6 +24,9 @@ class PartitionTracker {
   /// Returns the highest id of a partition that may hold arenas, according to the reports.
   [[nodiscard]] PartitionId get_last_partition_id() const { return last_partition_id_; }
   [[nodiscard]] bool has_log(const pb::PartitionEntry& partition) const;
+  /// Returns a member that leads `partition`, or has a better log than the survivor of `request`.
+  [[nodiscard]] std::optional<NodeId> find_better_member(const pb::PartitionEntry& partition,
+                                                         const pb::RecoveryPlan& request) const;
   /// Returns the time since the first of the consecutive calls that found no leader of `partition`.
   Duration measure_leaderless_duration(const pb::PartitionEntry& partition, Instant now);
 

@@ -27,6 +27,10 @@ void write_member(const PartitionStatus& status, pb::MemberReport& member) {
   }
   member.set_is_leader(status.role == MemberRole::kLeader && status.commit_index != LogIndex{});
   member.set_has_payloads(status.has_payloads);
+  if (status.role != MemberRole::kFailed && !status.is_blocked_by_disk) {
+    member.set_last_term(status.last_term.value);
+    member.set_last_index(status.last_index.value);
+  }
 }
 
 }  // namespace
@@ -54,6 +58,12 @@ void LogSupervisor::on_map_changed() {
         continue;
       }
       log_host_.set_log_id(partition_id, {entry.log_id()}, phase);
+      if (entry.has_recovery_plan()) {
+        log_host_.add_plan(entry.recovery_plan());
+      }
+      for (const pb::RecoveryRefusal& refusal : entry.recovery_refusals()) {
+        log_host_.handle_refusal(partition_id, refusal);
+      }
       // The desired voters of an unidentified partition are provisional.
       if (phase == PartitionPhase::kUnidentified) {
         if (const auto status = log_host_.get_status(partition_id);
@@ -84,6 +94,7 @@ void LogSupervisor::add_load(pb::NodeReport& report) {
   load.set_is_degraded(!log_host_.is_healthy());
   load.set_is_disk_unusable(!log_host_.is_disk_working());
   report.set_last_partition_id(log_host_.get_last_partition_id().value);
+  add_recovery_plans(report);
   if (load.is_degraded()) {
     load.set_problem("the log is recovering or cannot be written; see `tickarena log status`");
   }
@@ -105,6 +116,17 @@ void LogSupervisor::add_load(pb::NodeReport& report) {
     }
     if (const std::string problem = find_member_problem(status); !problem.empty()) {
       load.set_problem(fmt::format("partition_id={}: {}", status.partition_id, problem));
+    }
+  }
+}
+
+void LogSupervisor::add_recovery_plans(pb::NodeReport& report) const {
+  for (pb::RecoveryPlan& request : log_host_.get_plan_requests()) {
+    *report.add_recovery_plans() = std::move(request);
+  }
+  for (pb::RecoveryPlan& plan : log_host_.get_committed_plans()) {
+    if (lacks_recovery_plan(cluster_.find_partition({plan.partition_id()}), plan)) {
+      *report.add_recovery_plans() = std::move(plan);
     }
   }
 }

@@ -17,6 +17,7 @@ class LogSupervisor final : private ClusterObserver {
   void on_term_end(const pb::TermEnd& term_end) override;
   void add_load(pb::NodeReport& report) override;
 
+  void add_recovery_plans(pb::NodeReport& report) const;
   void update_penalty();
   /// Returns why this node's member is not ready, or an empty string.
   [[nodiscard]] std::string find_member_problem(const PartitionStatus& status) const;

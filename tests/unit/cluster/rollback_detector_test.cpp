@@ -37,5 +37,24 @@ TEST_F(RollbackDetectorTest, LeaderOfAnAbandonedGenerationIsNoRollback) {
   EXPECT_FALSE(add_leader(5, 15s, 20s));
 }
 
+TEST_F(RollbackDetectorTest, MapWithoutAPlanIsARollbackOnceAMajorityIsHealthy) {
+  pb::ClusterMap map;
+  pb::PartitionEntry& partition = *map.add_partitions();
+  partition.mutable_recovery_plan()->set_generation(7);
+  for (const uint32_t node_id : {1, 2, 3}) {
+    partition.add_desired_node_ids(node_id);
+    pb::NodeEntry& node = *map.add_nodes();
+    node.mutable_description()->set_node_id(node_id);
+    node.set_is_alive(node_id != 3);
+  }
+  EXPECT_FALSE(detector.add_map(map));
+  partition.clear_recovery_plan();
+  map.mutable_nodes(1)->mutable_load()->set_is_degraded(true);
+  EXPECT_FALSE(detector.add_map(map));
+  map.mutable_nodes(1)->clear_load();
+  EXPECT_TRUE(detector.add_map(map));
+  EXPECT_FALSE(detector.add_map(map));
+}
+
 }  // namespace
 }  // namespace tickarena

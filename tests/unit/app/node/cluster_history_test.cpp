@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -277,30 +276,62 @@ TEST_F(ClusterHistory, ForcedControllerLearnsThePartitionsThatItNeverKnew) {
   expect_arenas(arena_ids);
 }
 
-/// A known issue: no running sequencer knows the ids, so added sequencers use them again.
-TEST_F(ClusterHistory, PartitionsOfStoppedMembersOutlastAForcedControllerThatAddsSequencers) {
-  stop_nodes({controllers[2]});
-  const DiskImage early_image = controllers[2]->machine->get_disk().copy_image();
-  const Nodes members = add_three_sequencers();
-  const ArenaId arena_id = create_arenas_on(members).at(0);
-  stop_nodes(members);
-  stop_nodes({controllers[0], controllers[1]}, DiskImage{});
-  stop_nodes({controllers[2]}, early_image);
-  start_nodes(controllers);
-  simulation.run_for(5s);
-  force_leaderless_partitions(*controllers[2]);
-  simulation.run_for(10s);
-  ASSERT_NE(cluster.find_leader(kControllerPartitionId), nullptr);
-  for (size_t count = 0; count < members.size(); ++count) {
-    cluster.add_node(NodeRole::kSequencer);
+/// The controller is forced on a log from before three sequencers were added, while those are down.
+class ForgottenPartitions : public ClusterHistory {
+ protected:
+  void force_controller_and_add_sequencers(bool restarts_all_nodes) {
+    stop_nodes({controllers[2]});
+    const DiskImage early_image = controllers[2]->machine->get_disk().copy_image();
+    members = add_three_sequencers();
+    arena_id = create_arenas_on(members).at(0);
+    stop_nodes(members);
+    stop_nodes({controllers[0], controllers[1]}, DiskImage{});
+    stop_nodes({controllers[2]}, early_image);
+    for (const NodeRole role : {NodeRole::kSimulator, NodeRole::kRouter, NodeRole::kGateway}) {
+      stop_nodes(restarts_all_nodes ? cluster.select_nodes(role) : Nodes{});
+      start_nodes(cluster.select_nodes(role));
+    }
+    start_nodes({controllers[1], controllers[2]});
+    simulation.run_for(5s);
+    force_leaderless_partitions(*controllers[2]);
+    const int partition_count = get_gateway_view().get_map().partitions_size();
+    EXPECT_FALSE(simulation.run_until(
+        [&] { return get_gateway_view().get_map().partitions_size() < partition_count; }, 5s));
+    start_nodes(controllers);
+    simulation.run_for(10s);
+    ASSERT_NE(cluster.find_leader(kControllerPartitionId), nullptr);
+    for (size_t count = 0; count < members.size(); ++count) {
+      cluster.add_node(NodeRole::kSequencer);
+    }
+    simulation.run_for(10s);
+    start_nodes(members);
+    simulation.run_for(10s);
   }
-  ASSERT_TRUE(wait_for_health());
-  start_nodes(members);
-  simulation.run_for(10s);
-  EXPECT_THAT(members[0]->find_member_status(get_partition_id(arena_id)).value().problem,
-              HasSubstr("created the partition again"));
-  const bool has_arena = read_history(arena_id).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_arena), "has_arena");
+
+  Nodes members;
+  ArenaId arena_id;
+};
+
+TEST_F(ForgottenPartitions, AreCollectedFromNodesOfOtherRoles) {
+  force_controller_and_add_sequencers(/*restarts_all_nodes=*/false);
+  expect_arenas({arena_id});
+  EXPECT_TRUE(wait_for_health());
+}
+
+TEST_F(ForgottenPartitions, StayOnDiskIfNoRunningNodeKnewThem) {
+  force_controller_and_add_sequencers(/*restarts_all_nodes=*/true);
+  const PartitionId partition_id = get_partition_id(arena_id);
+  const PartitionStatus status = members[0]->find_member_status(partition_id).value();
+  EXPECT_THAT(status.problem, HasSubstr("created the partition again"));
+  EXPECT_THAT(status.problem, HasSubstr("tickarena log export"));
+
+  pb::RecoveryPlan plan;
+  plan.set_partition_id(partition_id.value);
+  plan.set_log_id(get_gateway_view().find_partition(partition_id)->log_id());
+  plan.set_generation(1);
+  members[0]->node->find_log_host()->add_plan(plan);
+  simulation.run_for(5s);
+  EXPECT_EQ(members[0]->find_member_status(partition_id).value().last_index, status.last_index);
 }
 
 TEST_F(ClusterHistory, WipedControllerHostsStartNoHistoryBesideOtherSequencers) {

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/assert.hpp"
+#include "log/consensus/recovery_plan.hpp"
 #include "support/simulated_environment.hpp"
 
 namespace tickarena {
@@ -142,6 +143,7 @@ LogCluster::LogCluster(const LogClusterOptions& options)
   for (const NodeId node_id : node_ids_) {
     TICKARENA_ASSERT(start_node(node_id));
   }
+  exchange_plans();
 }
 
 LogCluster::~LogCluster() = default;
@@ -166,6 +168,27 @@ void LogCluster::publish_partitions(NodeId node_id) {
     get_log(node_id).set_desired_voters(partition_id, partition.desired_ids);
   }
   get_machine(node_id).request_poll();
+}
+
+void LogCluster::exchange_plans() {
+  for (const auto& [node_id, node] : nodes_) {
+    if (!node.machine->is_running() || node.machine->is_paused() ||
+        get_network().is_blocked(get_host(node_id), "controller")) {
+      continue;
+    }
+    for (const auto& [partition_id, partition] : partitions_) {
+      if (partition.plan.generation() != 0) {
+        get_log(node_id).add_plan(partition.plan);
+        node.machine->request_poll();
+      }
+    }
+    for (const pb::RecoveryPlan& request : get_log(node_id).get_plan_requests()) {
+      pb::RecoveryPlan& plan = partitions_.at({request.partition_id()}).plan;
+      // With a constant clock, only the plans order the generations.
+      plan = make_recovery_plan(request, plan.generation(), {}).value_or(plan);
+    }
+  }
+  simulation_.schedule(100ms, [this] { exchange_plans(); });
 }
 
 Result<void> LogCluster::start_node(NodeId node_id) {

@@ -115,9 +115,13 @@ class LogCluster {
     NodeList initial_ids;
     NodeList desired_ids;
     LogChecker checker;
+    pb::RecoveryPlan plan;
   };
 
   void publish_partitions(NodeId node_id);
+  /// Periodically commits and publishes recovery plans, as a controller that reaches every node
+  /// which is not isolated. It refuses no request that wins the compare-and-swap.
+  void exchange_plans();
   CheckedStateMachine* find_state_machine(NodeId node_id, PartitionId partition_id);
   bool is_settled(PartitionId partition_id, const Partition& partition);
 

@@ -1,10 +1,8 @@
-#include <gtest/gtest-spi.h>
-
 #include <cstring>
 
 #include "base/hash.hpp"
 #include "checked_cluster.hpp"
-#include "log/consensus/configuration.hpp"
+#include "log/consensus/log_store.hpp"
 
 namespace tickarena {
 namespace {
@@ -349,6 +347,21 @@ TEST(ForcedRecovery, OnACutOffMemberLosesNoEntry) {
   }
 }
 
+/// Returns the last index of the log that `node_id` has moved to its quarantine.
+LogIndex read_quarantined_index(LogCluster& cluster, NodeId node_id) {
+  constexpr std::string_view kPrefix = "quarantine/lost-1-0/";
+  DiskImage image;
+  for (const auto& [path, content] : cluster.copy_disk(node_id)) {
+    if (path.starts_with(kPrefix)) {
+      image[path.substr(kPrefix.size())] = content;
+    }
+  }
+  MemoryFileSystem& disk =
+      cluster.get_simulation().add_machine(fmt::format("copy{}", node_id)).get_disk();
+  disk.restore_image(image);
+  return raft::read_stored_partitions(disk).value().at(kPartition).log.value().log.get_last_index();
+}
+
 TEST(ForcedRecovery, WorkingMajorityKeepsItsLogsWhenACutOffPairContinued) {
   constexpr NodeId kSpare{6};
   LogCluster cluster({.node_count = 6});
@@ -374,14 +387,13 @@ TEST(ForcedRecovery, WorkingMajorityKeepsItsLogsWhenACutOffPairContinued) {
   cluster.run_for(5s);
 
   for (const NodeId node_id : {kNodeA, kNodeB, kNodeC}) {
-    const PartitionStatus status = cluster.get_status(node_id).value();
-    EXPECT_THAT(status.problem, HasSubstr("recovered by force"));
-    EXPECT_GE(status.last_index, commit_index);
+    EXPECT_GE(read_quarantined_index(cluster, node_id), commit_index);
   }
+  EXPECT_EQ(cluster.find_leaders().size(), 1);
 }
 
-/// A known issue: the forced side cannot distinguish a majority that is cut off from a lost one.
-TEST(ForcedRecovery, EntriesOfACutOffMajorityOutlastAMinorityWithASpare) {
+/// The forced side cannot distinguish a majority that is cut off from a lost one.
+TEST(ForcedRecovery, CutOffMajorityStopsAtItsFirstContactWithThePlanAndKeepsItsEntries) {
   constexpr NodeId kSpare{4};
   LogCluster cluster({.node_count = 4});
   cluster.create_partition({kNodeA, kNodeB, kNodeC});
@@ -389,21 +401,25 @@ TEST(ForcedRecovery, EntriesOfACutOffMajorityOutlastAMinorityWithASpare) {
   for (const NodeId node_id : {kNodeA, kNodeB}) {
     cluster.cut_link(node_id, kNodeC);
     cluster.cut_link(node_id, kSpare);
+    cluster.get_network().set_blocked(LogCluster::get_host(node_id), "controller", true);
   }
   ASSERT_TRUE(cluster.commit_entries(50));
   cluster.run_for(5s);
-  const LogIndex commit_index = cluster.get_status(kNodeA)->commit_index;
   cluster.get_log(kNodeC).set_desired_voters(kPartition, {kNodeC, kSpare, kNodeA});
   ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
   cluster.run_for(3s);
+  ASSERT_EQ(cluster.find_leaders(), (NodeList{kNodeA, kNodeC}));
+  const LogIndex commit_index = cluster.propose(kNodeA).value();
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.get_status(kNodeA)->commit_index, commit_index);
+
+  cluster.get_network().set_blocked(LogCluster::get_host(kNodeB), "controller", false);
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeC});
   cluster.get_network().heal();
   cluster.run_for(5s);
-  cluster.restart_node(kNodeA);
-  cluster.restart_node(kNodeB);
-  cluster.run_for(5s);
-  ASSERT_EQ(cluster.find_leaders().size(), 1);
-  const bool has_entries = cluster.get_status(kNodeC).value().commit_index >= commit_index;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_entries), "has_entries");
+  EXPECT_EQ(read_quarantined_index(cluster, kNodeA), commit_index);
+  EXPECT_EQ(read_quarantined_index(cluster, kNodeB), commit_index);
 }
 
 TEST(ForcedRecovery, IsCancelledByARestartedProcessThatCompletesTheMajority) {

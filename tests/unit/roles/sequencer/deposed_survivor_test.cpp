@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "member_fixture.hpp"
 
@@ -71,14 +71,16 @@ TEST_F(DeposedSurvivor, AcknowledgedCommandIsKeptAfterAllNodesHaveRestarted) {
   EXPECT_EQ(force_survivor().size(), 1);
 }
 
-/// A known issue: no node can tell this run from that of the previous test.
-TEST_F(DeposedSurvivor, UnsavedCommandStaysUnappliedAfterAllNodesHaveRestarted) {
+/// No node can tell this run from that of the previous test.
+TEST_F(DeposedSurvivor, OperatorConfirmsThatAnUnsavedCommandIsAppliedAfterAllNodesHaveRestarted) {
   ASSERT_FALSE(depose_leader(/*replicates_command=*/false));
   lose_majority();
   restart_all_but_one_gateway();
   restart_node(kOtherGatewayId);
-  const std::vector<ExportedCommand> commands = force_survivor();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commands.empty()), "commands.empty()");
+  simulation.run_for(3s);
+  const auto report = log_hosts[node_a]->force_recovery(kPartitionId, /*is_dry_run=*/true);
+  EXPECT_THAT(report.value().description, testing::HasSubstr("told that they were not saved"));
+  EXPECT_EQ(force_survivor().size(), 1);
 }
 
 }  // namespace
