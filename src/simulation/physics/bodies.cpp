@@ -314,6 +314,7 @@ Result<void> Engine::set_pose(BodyIndex index, const Pose& pose) {
   box = compute_resting_box(body);
   state.tree.update(index, box);
   wake_region(state, box);
+  state.properties[index].energy_surplus = kInitialEnergySurplus;
   vacate_index(state, index);
   return {};
 }

@@ -83,6 +83,7 @@ void write_body_variables(ByteWriter& writer, const State& state, BodyIndex inde
                static_cast<uint8_t>((state.unpaired_bodies.contains(index) ? kUnpairedFlag : 0) |
                                     (state.soft_bodies.contains(index) ? kSoftFlag : 0)));
   write_fields(writer, activity.strict_rest_step_count, activity.negligible_speed);
+  writer.write(state.properties[index].energy_surplus);
 }
 
 bool is_interval_near(int32_t minimum, int32_t maximum, Fixed position) {
@@ -92,7 +93,8 @@ bool is_interval_near(int32_t minimum, int32_t maximum, Fixed position) {
 }
 
 /// Leaves the body awake, with its saved `next_in_island`.
-Result<void> read_body_variables(ByteReader& reader, State& state, BodyIndex index) {
+Result<void> read_body_variables(ByteReader& reader, EngineVersion version, State& state,
+                                 BodyIndex index) {
   Body& body = state.bodies[index];
   Activity& activity = body.activity;
   read_fields(reader, body.motion.spin, activity.velocity_change.x, activity.velocity_change.y,
@@ -109,6 +111,10 @@ Result<void> read_body_variables(ByteReader& reader, State& state, BodyIndex ind
     state.soft_bodies.insert(index);
   }
   read_fields(reader, activity.strict_rest_step_count, activity.negligible_speed);
+  const int64_t surplus = state.properties[index].energy_surplus =
+      version == 3 ? kInitialEnergySurplus : reader.read<int64_t>();
+  TICKARENA_RETURN_IF_ERROR(require(surplus >= -kEnergySurplusMax && surplus <= kEnergySurplusMax,
+                                    "energy_surplus", index));
   TICKARENA_RETURN_IF_ERROR(
       require(is_bounded(body.motion.spin, state.bounds[index].traits.spin_max) &&
                   is_bounded(activity.velocity_change.x, kSubstepVelocityChangeMax) &&
@@ -121,7 +127,7 @@ Result<void> read_body_variables(ByteReader& reader, State& state, BodyIndex ind
                  "body box", index);
 }
 
-Result<void> read_bodies(ByteReader& reader, State& state) {
+Result<void> read_bodies(ByteReader& reader, EngineVersion version, State& state) {
   TICKARENA_RETURN_IF_ERROR(read_id_table(reader, state.body_ids));
   resize_body_arrays(state);
   for (const auto [id, index] : state.body_ids.get_entries()) {
@@ -131,7 +137,7 @@ Result<void> read_bodies(ByteReader& reader, State& state) {
     if (definition.type == BodyType::kStatic) {
       state.bounds[index].box = compute_resting_box(state.bodies[index]);
     } else {
-      TICKARENA_RETURN_IF_ERROR(read_body_variables(reader, state, index));
+      TICKARENA_RETURN_IF_ERROR(read_body_variables(reader, version, state, index));
     }
     register_body(state, index);
   }
@@ -228,12 +234,12 @@ Result<void> read_pairs(ByteReader& reader, State& state) {
   return {};
 }
 
-Result<void> read_state(ByteReader& reader, State& state) {
+Result<void> read_state(ByteReader& reader, EngineVersion version, State& state) {
   state.settings = read_settings(reader);
   TICKARENA_RETURN_IF_ERROR(validate_settings(state.settings));
   read_fields(reader, state.step_count, state.contact_count);
   state.has_obsolete_pairs = reader.read<uint8_t>() != 0;
-  TICKARENA_RETURN_IF_ERROR(read_bodies(reader, state));
+  TICKARENA_RETURN_IF_ERROR(read_bodies(reader, version, state));
   TICKARENA_RETURN_IF_ERROR(read_joints(reader, state));
   TICKARENA_RETURN_IF_ERROR(restore_islands(state));
   return read_pairs(reader, state);
@@ -247,7 +253,7 @@ Result<void> read_checkpoint(ByteView checkpoint, EngineVersion expected_version
                       "physics checkpoint has engine_version={}, expected {}", version,
                       expected_version);
   }
-  const Result<void> result = read_state(reader, state);
+  const Result<void> result = read_state(reader, expected_version, state);
   if (reader.has_failed() || (result && !reader.is_complete())) {
     return make_error(ErrorCode::kCorruptData,
                       "physics checkpoint of size={} is truncated or malformed", checkpoint.size());
@@ -306,7 +312,6 @@ Result<Engine> Engine::load(ByteView checkpoint) {
 }
 
 Result<Engine> Engine::load_version_3(ByteView checkpoint) {
-  // Versions 3 and 4 save the same fields.
   Engine engine{Settings{}};
   TICKARENA_RETURN_IF_ERROR(read_checkpoint(checkpoint, /*expected_version=*/3, *engine.state_));
   return engine;

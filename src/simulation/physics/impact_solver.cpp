@@ -25,6 +25,17 @@ bool is_outline_spinning(const State& state, BodyIndex index) {
              kTurnRateMin * state.bounds[index].traits.gyration_radius;
 }
 
+/// Returns true if joints have bent the body's path since its contacts were found, by half its
+/// inner radius per step.
+bool is_path_bent(const State& state, const Workspace& workspace, BodyIndex index) {
+  const Vector2 change =
+      workspace.impact_bodies[index].velocity.linear - state.bodies[index].motion.velocity;
+  const IslandTable& table = workspace.island_table;
+  return std::abs(change.x) + std::abs(change.y) >
+             int64_t{kStepsPerSecond / 2} * state.bounds[index].traits.inner_radius &&
+         table.get_island(table.get_root(index)).method.is_mechanism;
+}
+
 }  // namespace
 
 ImpactSolver::ImpactSolver() {
@@ -43,15 +54,15 @@ void ImpactSolver::refresh_bodies(State& state, Workspace& workspace, int subste
   workspace.contact_refresher.refresh_bodies(state, workspace, substep, bodies, outdated_contacts_);
   for (const BodyIndex index : bodies) {
     if (has_exact_impacts && is_outline_spinning(state, index)) {
-      spinning_bodies_.insert(index);
+      curving_bodies_.insert(index);
     }
   }
 }
 
-void ImpactSolver::refresh_spinning_bodies(State& state, Workspace& workspace, int substep) {
+void ImpactSolver::refresh_curving_bodies(State& state, Workspace& workspace, int substep) {
   deflected_bodies_.clear();
-  spinning_bodies_.for_each([&](BodyIndex index) { deflected_bodies_.push_back(index); });
-  spinning_bodies_.clear();
+  curving_bodies_.for_each([&](BodyIndex index) { deflected_bodies_.push_back(index); });
+  curving_bodies_.clear();
   sort_by_id(deflected_bodies_, state.properties);
   for (const uint16_t index : deflected_bodies_) {
     refresh_bodies(state, workspace, substep, std::array{index});
@@ -132,12 +143,20 @@ bool ImpactSolver::solve_substep(State& state, Workspace& workspace, int substep
   times_.struck_bodies.clear();
   times_.bounced_pendulums.clear();
   if (substep == 0) {
-    spinning_bodies_.clear();
+    curving_bodies_.clear();
+  } else {
+    for (const uint32_t joint_index : workspace.joint_indices) {
+      for (const BodyIndex index : state.joints[joint_index].body_indices) {
+        if (is_path_bent(state, workspace, index)) {
+          curving_bodies_.insert(index);
+        }
+      }
+    }
   }
   find_impacts(state, workspace);
-  bool has_changed = !spinning_bodies_.is_empty();
+  bool has_changed = !curving_bodies_.is_empty();
   if (has_changed) {
-    refresh_spinning_bodies(state, workspace, substep);
+    refresh_curving_bodies(state, workspace, substep);
   }
   IslandTable& table = workspace.island_table;
   while (const std::optional<uint16_t> root =

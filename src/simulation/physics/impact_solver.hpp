@@ -25,10 +25,11 @@ class ImpactSolver {
   [[nodiscard]] Fixed get_last_delay(BodyIndex index) const { return times_.get_last_delay(index); }
 
  private:
-  /// While one corner of a spinning polygon touches, a sweep cannot find the impact of the next.
-  void refresh_spinning_bodies(State& state, Workspace& workspace, int substep);
+  /// A sweep assumes a straight path. While one corner of a spinning polygon touches, it also
+  /// cannot find the impact of the next.
+  void refresh_curving_bodies(State& state, Workspace& workspace, int substep);
   /// Refreshes the contacts of `bodies`, which belong to one island, and updates
-  /// `spinning_bodies_`.
+  /// `curving_bodies_`.
   void refresh_bodies(State& state, Workspace& workspace, int substep,
                       std::span<const uint16_t> bodies);
   /// Solves the earliest of `imminent_impacts_`, if the island has a budget.
@@ -45,8 +46,9 @@ class ImpactSolver {
   std::vector<ImminentImpact> imminent_impacts_;
   /// The bodies whose manifolds are outdated.
   std::vector<uint16_t> deflected_bodies_;
-  /// The polygons that have spun quickly since an impact of this step.
-  BodySet spinning_bodies_;
+  /// The polygons that have spun quickly since an impact of this step, and the bodies whose paths
+  /// joints have bent.
+  BodySet curving_bodies_;
   ContactSet outdated_contacts_;
   std::vector<uint16_t> contact_indices_;
 };

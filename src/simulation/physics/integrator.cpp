@@ -60,7 +60,6 @@ struct BodyBatch {
   IntVector angle;
   IntVector inverse_gyration_radius;
   IntVector spin_leverage;
-  IntVector inner_radius;
   /// Activity::rest_step_count in the low half and Activity::negligible_speed in the high half.
   IntVector rest_state;
   /// ContactGraph::get_used_colors().
@@ -274,7 +273,6 @@ HWY_INLINE void load_body_batch(const State& state, const Workspace& workspace,
   const RowVectors activity = load_rows(locate_rows(bodies, &Body::activity, indices));
   const RowVectors traits =
       load_rows(locate_rows(state.bounds.data(), &BodyBounds::traits, indices));
-  batch.inner_radius = traits.x;
   batch.spin_max = traits.y;
   batch.dynamic_mask = traits.z;
   batch.acceleration = {(activity.x + gravity.x) & traits.z, (activity.y + gravity.y) & traits.z,
@@ -503,18 +501,6 @@ void store_body_batches(State& state, Workspace& workspace) {
     const IntVector rest_state =
         count_resting_steps(*batch, state, max(linear_speed, travel_speed), spin_speed);
     store_rows({0, 0, 0, rest_state}, locate_rows(bodies, &Body::activity, indices));
-
-    const Mask may_tunnel =
-        mask_or(distance > shift_right<1>(batch->inner_radius), batch->used_colors < 0);
-    int32_t start_x[kLaneCount];
-    int32_t start_y[kLaneCount];
-    store_lanes(batch->start_position.x, start_x);
-    store_lanes(batch->start_position.y, start_y);
-    for (uint32_t bits = get_lane_bits(mask_and(may_tunnel, batch->dynamic_mask < 0));
-         bits != 0 && first + std::countr_zero(bits) < state.moved_body_count; bits &= bits - 1) {
-      const uint32_t lane = std::countr_zero(bits);
-      workspace.sweeps.push_back({indices[lane], {start_x[lane], start_y[lane]}});
-    }
   }
 }
 
@@ -577,7 +563,6 @@ void update_transforms(State& state, Workspace& workspace, bool is_final) {
 }
 
 void finish_integration(State& state, Workspace& workspace) {
-  workspace.sweeps.clear();
   if (workspace.has_impacts) {
     for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
       workspace.impact_bodies[index] = {};

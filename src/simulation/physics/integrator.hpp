@@ -33,8 +33,7 @@ void integrate_displacements(const State& state, Workspace& workspace);
 /// Unless `is_final`, it may skip the bodies without joints.
 void update_transforms(State& state, Workspace& workspace, bool is_final);
 
-/// Stores the velocities, clears the forces and the solver bodies, counts slow steps and fills
-/// Workspace::sweeps.
+/// Stores the velocities, clears the forces and the solver bodies, and counts slow steps.
 /// The transforms must be up to date.
 void finish_integration(State& state, Workspace& workspace);
 

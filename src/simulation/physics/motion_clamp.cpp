@@ -5,32 +5,44 @@
 
 #include "simulation/physics/bodies.hpp"
 #include "simulation/physics/joints.hpp"
-#include "simulation/physics/pairs.hpp"
+#include "simulation/physics/sleep.hpp"
+#include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
 namespace {
 
-/// A body returns to its start pose at this many clamps, so the iteration terminates.
-constexpr uint8_t kClampCountMax = 4;
-/// A center counts as inside a body within this distance of its outline.
-constexpr Fixed kCenterClearance = kHalfExtentMin / 8;
+/// This retreat returns a body to its start pose in its frame.
+constexpr uint8_t kRetreatCountMax = 6;
+/// This change of its frame blocks a body.
+constexpr uint8_t kFrameChangeCountMax = 8;
+/// A body with this many more neighbors than pairs is kept only out of static bodies.
+constexpr uint32_t kUnpairedNeighborCountMax = 256;
+/// A body retreats by at most this much without its linkage.
+constexpr Fixed kJointOpeningMax = to_fixed(0.01);
+/// Rounding can make a depth exceed the approach that caused it by this much.
+constexpr Fixed kDepthErrorMax = 16;
+constexpr int kSupportChainLengthMax = 64;
 
-/// The rotation of a circle is arbitrary.
-Transform get_start_transform(const State& state, const Workspace& workspace, BodyIndex index) {
-  if (!state.awake_bodies.contains(index)) {
-    return state.bodies[index].transform;
-  }
-  const Pose& pose = workspace.start_poses[index];
-  const Body& body = state.bodies[index];
-  const bool has_turned = body.extent.half_extents.y != 0 && pose.angle != body.motion.angle;
-  return {pose.position, has_turned ? compute_rotation(pose.angle) : body.transform.rotation};
+bool is_dynamic(const State& state, BodyIndex index) {
+  return state.bounds[index].traits.dynamic_mask != 0;
 }
 
-/// Returns the Q1.30 fraction of a path at which a height that falls linearly from `start_height`
-/// to the lower `end_height` equals `height`.
-int32_t find_height_fraction(int64_t start_height, int64_t end_height, int64_t height) {
-  return narrow(std::clamp<int64_t>(
-      (start_height - height) * kUnitOne / (start_height - end_height), 0, kUnitOne));
+Pose get_end_pose(const State& state, BodyIndex index) {
+  return {state.bodies[index].transform.position, state.bodies[index].motion.angle};
+}
+
+BodyPath get_path(const State& state, const Workspace& workspace, BodyIndex index) {
+  return {index, state.awake_bodies.contains(index) ? workspace.start_poses[index]
+                                                    : get_end_pose(state, index)};
+}
+
+Vector2 compute_travel(const State& state, const Workspace& workspace, BodyIndex index) {
+  return state.bodies[index].transform.position - get_path(state, workspace, index).start.position;
+}
+
+Fixed compute_travel_max(const Body& body, const Pose& start) {
+  const Vector2 travel = body.transform.position - start.position;
+  return std::abs(travel.x) + std::abs(travel.y) + compute_arc_max(body, start.angle);
 }
 
 /// A cheap test at the final poses. Returns true if `center` is farther than `distance` from
@@ -45,216 +57,371 @@ bool is_center_clear(const Body& body, Vector2 center, Fixed distance) {
   return std::max(std::abs(local.x) - half_width, std::abs(local.y) - half_height) > distance;
 }
 
-/// Returns kUnitOne unless the center of `index` enters body `obstacle_index` on a straight path in
-/// that body's frame. Then returns the Q1.30 fraction at which its inner circle touches that body.
-int32_t find_safe_fraction(const State& state, const Workspace& workspace, BodyIndex index,
-                           BodyIndex obstacle_index) {
-  const Body& obstacle = state.bodies[obstacle_index];
-  const Transform obstacle_start = get_start_transform(state, workspace, obstacle_index);
-  const Vector2 center = state.bodies[index].transform.position;
-  Vector2 start =
-      (state.awake_bodies.contains(index) ? workspace.start_poses[index].position : center) -
-      obstacle_start.position;
-  Vector2 end = center - obstacle.transform.position;
-  const Fixed inner_radius = state.bounds[index].traits.inner_radius;
-  if (state.properties[obstacle_index].shape_type == ShapeType::kCircle) {
-    const Fixed radius = obstacle.extent.half_extents.x;
-    // These tests need no square root or division.
-    const Vector2 path = end - start;
-    const int64_t clear_square =
-        int64_t{radius + 2 * kCenterClearance} * (radius + 2 * kCenterClearance);
-    const bool is_miss = dot(end, path) <= 0 ? dot(end, end) > clear_square
-                                             : Int128{cross(start, path)} * cross(start, path) >
-                                                   Int128{clear_square} * dot(path, path);
-    if (is_miss || dot(start, path) >= 0 || dot(start, start) < int64_t{radius} * radius) {
-      return kUnitOne;
-    }
-    const Vector2 direction = normalize(end - start);
-    const Vector2 target = rotate_inverse(-start, direction);
-    const Fixed length = project(end - start, direction);
-    if (target.x <= 0 || length <= 0 ||
-        compute_length({std::max(target.x - length, 0), target.y}) >= radius + kCenterClearance) {
-      return kUnitOne;
-    }
-    const int64_t reach = radius + std::max(inner_radius, 2 * kCenterClearance);
-    return find_height_fraction(target.x, target.x - length,
-                                compute_square_root(reach * reach - int64_t{target.y} * target.y));
-  }
-  start = rotate_inverse(start, obstacle_start.rotation);
-  end = rotate_inverse(end, obstacle.transform.rotation);
-  int32_t entry_fraction = 0;
-  int32_t exit_fraction = kUnitOne;
-  int32_t safe_fraction = 0;
-  Polygon buffer;
-  const auto edges = get_polygon(state, obstacle_index, buffer).get_edges();
-  Fixed start_distance = INT32_MIN;
-  for (const Polygon::Edge& edge : edges) {
-    start_distance = std::max(start_distance, project(start - edge.get_start(), edge.get_normal()));
-  }
-  // A body that was created inside another must be able to leave.
-  if (start_distance < 0) {
-    return kUnitOne;
-  }
-  const Fixed clearance = std::min(start_distance, kCenterClearance);
-  for (const Polygon::Edge& edge : edges) {
-    const Fixed start_height = project(start - edge.get_start(), edge.get_normal());
-    const Fixed end_height = project(end - edge.get_start(), edge.get_normal());
-    if (std::min(start_height, end_height) >= clearance) {
-      return kUnitOne;
-    }
-    if (start_height >= clearance) {
-      entry_fraction =
-          std::max(entry_fraction, find_height_fraction(start_height, end_height, clearance));
-      safe_fraction = std::max(
-          safe_fraction,
-          find_height_fraction(start_height, end_height, std::max(inner_radius, clearance)));
-    } else if (end_height >= clearance) {
-      exit_fraction =
-          std::min(exit_fraction, find_height_fraction(-start_height, -end_height, -clearance));
-    }
-  }
-  return entry_fraction <= exit_fraction ? safe_fraction : kUnitOne;
-}
-
-/// Makes the body's box contain its final pose, because an impact may have changed its path.
-void extend_box(State& state, BodyIndex index) {
+/// Makes the body's box contain its path from `start`, which an impact may have changed. Returns
+/// true if the box has grown, so that the body may lack pairs.
+bool extend_box(State& state, BodyIndex index, const Pose& start) {
   // In cells. compute_resting_box() adds a margin of over one.
   constexpr int32_t kExcessMax = 1;
-  const Box end = compute_resting_box(state.bodies[index]);
+  const Body& body = state.bodies[index];
+  // A corner leaves its chord by less than half its arc times the turn in radians.
+  const int64_t turn = std::abs(int64_t{static_cast<int32_t>(body.motion.angle - start.angle)});
+  const int32_t padding = narrow((turn * compute_arc_max(body, start.angle)) >> (30 + kBoxShift));
+  const Box end = compute_resting_box(body);
   Box& box = state.bounds[index].box;
   if (std::max({box.min_x - end.min_x, box.min_y - end.min_y, end.max_x - box.max_x,
-                end.max_y - box.max_y}) > kExcessMax) {
-    box = {std::min(box.min_x, end.min_x), std::min(box.min_y, end.min_y),
-           std::max(box.max_x, end.max_x), std::max(box.max_y, end.max_y)};
-    state.tree.update(index, box);
-    state.unpaired_bodies.insert(index);
+                end.max_y - box.max_y}) <= kExcessMax - padding) {
+    return false;
   }
+  const auto limit = [](int32_t cell) { return clamp_magnitude(cell, kBoxCoordinateMax); };
+  box = {std::min(box.min_x, limit(end.min_x - padding)),
+         std::min(box.min_y, limit(end.min_y - padding)),
+         std::max(box.max_x, limit(end.max_x + padding)),
+         std::max(box.max_y, limit(end.max_y + padding))};
+  state.tree.update(index, box);
+  state.unpaired_bodies.insert(index);
+  return true;
 }
 
-Fixed compute_travel_max(const Body& body, const Pose& start) {
-  const Vector2 travel = body.transform.position - start.position;
-  const auto [half_width, half_height] = body.extent.half_extents;
-  const int64_t turn = std::abs(int64_t{static_cast<int32_t>(body.motion.angle - start.angle)});
-  // A turn has 2^32 units and under 2^3 radians.
-  const int64_t arc = half_height == 0 ? 0 : (turn * (half_width + half_height)) >> 29;
-  return narrow(std::abs(travel.x) + std::abs(travel.y) + arc);
+bool is_loaded(const State& state, ContactGraph::Contact contact) {
+  const Pair& pair = state.pair_lists[contact.pair_kind].pairs[contact.pair_index];
+  return std::ranges::max(pair.normal_impulses) > 0;
+}
+
+bool have_loaded_contact(const State& state, const ContactGraph& graph, BodyIndex dynamic_index,
+                         BodyIndex other_index) {
+  bool has_contact = false;
+  graph.for_each_contact(dynamic_index, [&](uint32_t contact_index) {
+    const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
+    has_contact |= (contact.index_a == other_index || contact.index_b == other_index) &&
+                   is_loaded(state, contact);
+  });
+  return has_contact;
+}
+
+/// Returns the heaviest body on the chain of loaded contacts from `index` along `direction`.
+BodyIndex find_support(const State& state, ContactGraph& graph, BodyIndex index,
+                       Vector2 direction) {
+  BodyIndex support_index = index;
+  for (int length = 0; length < kSupportChainLengthMax && is_dynamic(state, index); ++length) {
+    int32_t cosine_max = kUnitOne / 2;
+    BodyIndex next_index = index;
+    graph.for_each_contact(index, [&](uint32_t contact_index) {
+      const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
+      const int32_t cosine = project(contact.index_a == index ? direction : -direction,
+                                     graph.get_manifolds()[contact_index].frame.normal);
+      if (cosine > cosine_max && is_loaded(state, contact)) {
+        cosine_max = cosine;
+        next_index = contact.index_a == index ? contact.index_b : contact.index_a;
+      }
+    });
+    if (std::exchange(index, next_index) == next_index) {
+      break;
+    }
+    if (!is_dynamic(state, index) ||
+        state.properties[index].mass > state.properties[support_index].mass) {
+      support_index = index;
+    }
+  }
+  return support_index;
+}
+
+/// Ends the approach of the body to `support_index` against `normal`, and conserves momentum.
+void apply_inelastic_impact(State& state, BodyIndex index, BodyIndex support_index,
+                            Vector2 normal) {
+  const auto add_speed = [&](BodyIndex body_index, Fixed speed) {
+    Vector2& velocity = state.bodies[body_index].motion.velocity;
+    const Vector2 sum = velocity + rotate({speed, 0}, normal);
+    velocity = {clamp_magnitude(sum.x, kSpeedMax), clamp_magnitude(sum.y, kSpeedMax)};
+  };
+  const Fixed speed = project(
+      state.bodies[support_index].motion.velocity - state.bodies[index].motion.velocity, normal);
+  if (speed > 0 && !state.sleeping_bodies.contains(support_index)) {
+    const Fixed change =
+        multiply(speed, compute_share(state.properties[index], state.properties[support_index]),
+                 kUnitFractionBits);
+    add_speed(index, change);
+    add_speed(support_index, change - speed);
+  }
 }
 
 }  // namespace
 
-void MotionClamp::shorten_motion(State& state, const Pose& start, BodyIndex index,
-                                 int32_t fraction) {
-  if (!state.awake_bodies.contains(index) || clamp_counts_[index] == kClampCountMax) {
-    return;
-  }
-  fraction = ++clamp_counts_[index] == kClampCountMax ? 0 : fraction;
-  Body& body = state.bodies[index];
-  const auto turn = static_cast<int32_t>(body.motion.angle - start.angle);
-  body.motion.angle = start.angle + static_cast<Angle>(multiply(turn, fraction, kUnitFractionBits));
-  const Vector2 end = body.transform.position;
-  body.transform = {start.position + scale(end - start.position, fraction),
-                    compute_rotation(body.motion.angle)};
-  if (const int64_t work = dot(state.settings.gravity, end - body.transform.position); work > 0) {
-    const Vector2 direction = normalize(state.settings.gravity);
-    const int64_t speed = std::max(project(body.motion.velocity, direction), 0);
-    const int64_t change =
-        compute_square_root(std::max<int64_t>(speed * speed - 2 * work, 0)) - speed;
-    const Vector2 velocity = body.motion.velocity + rotate({narrow(change), 0}, direction);
-    body.motion.velocity = {clamp_magnitude(velocity.x, kSpeedMax),
-                            clamp_magnitude(velocity.y, kSpeedMax)};
-  }
-  const Fixed travel = compute_travel_max(body, start);
-  margins_[index].slack += std::exchange(margins_[index].travel, travel) - travel;
-  changed_bodies_.insert(index);
+MotionClamp::MotionClamp() {
+  linkage_.reserve(kBodyCountMax);
 }
 
-void MotionClamp::record_overlaps(ContactGraph& graph) {
+void MotionClamp::record_overlaps(const State& state, ContactGraph& graph) {
+  // The slack of a body whose overlaps are all smaller allows for one of this size.
+  constexpr Fixed kShallowOverlapMax = to_fixed(0.01);
+  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+    margins_[index].slack =
+        state.bounds[index].traits.inner_radius - kCenterClearance - kShallowOverlapMax;
+  }
   const Manifold* manifold = graph.get_manifolds().data();
   for (const ContactGraph::Contact contact : graph.get_contacts()) {
-    Fixed separation = manifold->first_point.separation;
-    if (get_point_count(static_cast<PairKind>(contact.pair_kind)) == 2) {
-      separation = std::min(separation, manifold->second_point.separation);
+    // Doubled, because a clipped point can be shallower than the overlap.
+    const Fixed overlap = -2 * get_least_separation(contact, *manifold++);
+    if (overlap <= kShallowOverlapMax) [[likely]] {
+      continue;
     }
-    ++manifold;
     for (const BodyIndex index : {contact.index_a, contact.index_b}) {
-      // Doubled, because a clipped point can be shallower than the overlap. Only dynamic bodies
-      // have colors.
-      margins_[index].slack =
-          std::min(margins_[index].slack, graph.get_used_colors(index) != 0 ? 2 * separation : 0);
+      const Fixed slack = state.bounds[index].traits.inner_radius - kCenterClearance - overlap;
+      margins_[index].slack = std::min(margins_[index].slack, std::max(slack, 0));
     }
   }
 }
 
-void MotionClamp::clamp_motions(State& state, Workspace& workspace) {
-  const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
-  BodySet deferred_bodies = std::exchange(state.unpaired_bodies, {});
-  for (const BodyIndex index : bodies) {
-    Margin& margin = margins_[index];
-    margin.travel = compute_travel_max(state.bodies[index], workspace.start_poses[index]);
-    margin.slack += state.bounds[index].traits.inner_radius - margin.travel - kCenterClearance;
-    if (margin.travel > kHalfExtentMin / 2) {
-      extend_box(state, index);
-    }
+void MotionClamp::enqueue_body(BodyIndex index) {
+  if (!queued_bodies_.contains(index)) {
+    queued_bodies_.insert(index);
+    queue_[queue_end_++ % kBodyCountMax] = index;
   }
-  find_pairs(state, workspace, deferred_bodies);
-  state.unpaired_bodies = deferred_bodies;
-  // These bodies have reached a limit on pairs.
-  extra_pairs_.clear();
-  state.unpaired_bodies.for_each([&](BodyIndex index) {
-    for (const uint16_t neighbor : query_bodies(state, state.bounds[index].box)) {
-      if ((neighbor > index || !state.unpaired_bodies.contains(neighbor)) &&
-          state.bounds[index].traits.dynamic_mask != 0 &&
-          state.bounds[neighbor].traits.dynamic_mask != 0 &&
-          !state.pair_keys.contains(get_pair_key(index, neighbor)) &&
-          !is_collision_disabled(state, index, neighbor)) {
-        extra_pairs_.emplace_back(index, neighbor);
-      }
-    }
-  });
-  std::ranges::sort(extra_pairs_);
+}
 
-  const auto clamp_center = [&](BodyIndex index, BodyIndex obstacle_index, Fixed distance) {
-    if (is_center_clear(state.bodies[obstacle_index], state.bodies[index].transform.position,
-                        distance)) [[likely]] {
-      return;
-    }
-    if (const int32_t fraction = find_safe_fraction(state, workspace, index, obstacle_index);
-        fraction != kUnitOne) {
-      shorten_motion(state, workspace.start_poses[index], index, fraction);
-      shorten_motion(state, workspace.start_poses[obstacle_index], obstacle_index, fraction);
-    }
-  };
-  const auto clamp_pairs = [&](const auto& is_selected) {
-    const auto clamp_pair = [&](BodyIndex index_a, BodyIndex index_b) {
-      const Margin a = margins_[index_a];
-      const Margin b = margins_[index_b];
-      if ((is_selected(index_a) || is_selected(index_b)) &&
-          std::max(a.travel - b.slack, b.travel - a.slack) > 0) {
-        const Fixed distance = a.travel + b.travel + kCenterClearance;
-        clamp_center(index_a, index_b, distance);
-        clamp_center(index_b, index_a, distance);
+void MotionClamp::set_end_pose(State& state, const Workspace& workspace, BodyIndex index,
+                               const Pose& pose) {
+  const Pose& start = workspace.start_poses[index];
+  Body& body = state.bodies[index];
+  body.transform.position = {clamp_magnitude(pose.position.x, kCoordinateMax),
+                             clamp_magnitude(pose.position.y, kCoordinateMax)};
+  if (std::exchange(body.motion.angle, pose.angle) != pose.angle) {
+    body.transform.rotation = compute_rotation(pose.angle);
+  }
+  margins_[index].travel = compute_travel_max(body, start);
+  extend_box(state, index, start);
+  clamped_bodies_.insert(index);
+  enqueue_body(index);
+}
+
+bool MotionClamp::collect_linkage(const State& state, BodyIndex index) {
+  linkage_.assign(1, index);
+  if (state.properties[index].joint_count == 0) {
+    return false;
+  }
+  bool is_anchored = false;
+  BodySet members;
+  members.insert(index);
+  for (size_t position = 0; position < linkage_.size(); ++position) {
+    for_each_joint(state, linkage_[position], [&](uint32_t joint_index) {
+      const Joint& joint = state.joints[joint_index];
+      if (joint.definition.type == JointType::kSpring) {
+        return;
       }
-    };
-    for (const PairList& list : state.pair_lists) {
-      for (size_t index = 0; index < list.pairs.size(); ++index) {
-        if (list.materials[index].immovable_mask == 0) {
-          clamp_pair(list.pairs[index].index_a, list.pairs[index].index_b);
+      for (const uint16_t member : joint.body_indices) {
+        if (!is_dynamic(state, member)) {
+          is_anchored = true;
+        } else if (!members.contains(member)) {
+          members.insert(member);
+          linkage_.push_back(member);
         }
       }
+    });
+  }
+  sort_by_id(linkage_, state.properties);
+  return is_anchored;
+}
+
+void MotionClamp::retreat_body(State& state, const Workspace& workspace, BodyIndex index,
+                               const Pose& pose) {
+  Correction& correction = corrections_[index];
+  // The other body of a pair may have returned their common linkage.
+  if (correction.retreat_count == kRetreatCountMax) {
+    return;
+  }
+  const bool is_last = ++correction.retreat_count == kRetreatCountMax;
+  linkage_.clear();
+  if (is_last || compute_travel_max(state.bodies[index], pose) > kJointOpeningMax) {
+    collect_linkage(state, index);
+  }
+  if (!is_last && linkage_.size() <= 1) {
+    set_end_pose(state, workspace, index, pose);
+    return;
+  }
+  for (const BodyIndex member : linkage_) {
+    const Pose& start = workspace.start_poses[member];
+    corrections_[member].retreat_count = kRetreatCountMax;
+    set_end_pose(state, workspace, member, {start.position + correction.frame.travel, start.angle});
+  }
+}
+
+void MotionClamp::set_frame(State& state, Workspace& workspace, BodyIndex index,
+                            const Frame& frame) {
+  if (state.sleeping_bodies.contains(index)) {
+    BodyIndex member = index;
+    do {
+      workspace.start_poses[member] = get_end_pose(state, member);
+      workspace.island_table.add_body(member);
+      member = state.properties[member].next_in_island;
+    } while (member != index);
+    wake_island(state, index);
+    has_woken_bodies_ = true;
+  }
+  const bool is_anchored = collect_linkage(state, index);
+  const uint8_t change_count = corrections_[index].frame_change_count + 1;
+  const bool is_blocked = is_anchored || change_count == kFrameChangeCountMax;
+  for (const BodyIndex member : linkage_) {
+    corrections_[member] = {.frame = is_blocked ? Frame{.is_blocked = true} : frame,
+                            .frame_change_count = change_count};
+    clamped_bodies_.insert(member);
+    enqueue_body(member);
+  }
+}
+
+bool MotionClamp::retreat_pair(State& state, Workspace& workspace, BodyIndex index,
+                               BodyIndex obstacle_index, const CenterEntry& entry) {
+  const std::array indices{index, obstacle_index};
+  const std::array normals{entry.normal, -entry.normal};
+  std::array<int64_t, 2> approaches{};
+  for (const int side : {0, 1}) {
+    const Correction& correction = corrections_[indices[side]];
+    const Vector2 travel =
+        compute_travel(state, workspace, indices[side]) - correction.frame.travel;
+    if (is_dynamic(state, indices[side]) && correction.retreat_count < kRetreatCountMax &&
+        travel != Vector2{}) {
+      approaches[side] = std::max(1 - project(travel, normals[side]), 0);
     }
-    for (const auto& [index_a, index_b] : extra_pairs_) {
-      clamp_pair(index_a, index_b);
+  }
+  const int64_t approach = approaches[0] + approaches[1];
+  if (approach == 0 || approach < entry.depth - kDepthErrorMax) {
+    return false;
+  }
+  for (const int side : {0, 1}) {
+    if (approaches[side] == 0) {
+      continue;
     }
-  };
-  clamp_pairs([](BodyIndex /*index*/) { return true; });
-  while (!changed_bodies_.is_empty()) {
-    const BodySet changed_bodies = std::exchange(changed_bodies_, {});
-    clamp_pairs([&](BodyIndex index) { return changed_bodies.contains(index); });
+    Pose pose = get_end_pose(state, indices[side]);
+    const Fixed distance = narrow(entry.depth * approaches[side] / approach);
+    pose.position = pose.position + rotate({distance, 0}, normals[side]);
+    retreat_body(state, workspace, indices[side], pose);
+    // The next step solves a new impact. This one has outlasted the solver, so the body would keep
+    // or gain a velocity at which it cannot move.
+    if (entry.was_touching && have_loaded_contact(state, workspace.graph, index, obstacle_index)) {
+      apply_inelastic_impact(
+          state, indices[side],
+          find_support(state, workspace.graph, indices[1 - side], -normals[side]), normals[side]);
+    }
+  }
+  return true;
+}
+
+void MotionClamp::resolve_entry(State& state, Workspace& workspace, BodyIndex index,
+                                BodyIndex obstacle_index, const CenterEntry& entry) {
+  const BodyType obstacle_type = state.properties[obstacle_index].type;
+  const Frame frame = corrections_[index].frame;
+  if ((obstacle_type == BodyType::kKinematic && frame.is_blocked) ||
+      retreat_pair(state, workspace, index, obstacle_index, entry)) {
+    return;
+  }
+  const Angle start_angle = get_path(state, workspace, obstacle_index).start.angle;
+  const Body& obstacle = state.bodies[obstacle_index];
+  const bool has_turned =
+      obstacle.motion.angle != start_angle && obstacle.extent.half_extents.y != 0;
+  const Frame obstacle_frame = obstacle_type == BodyType::kStatic
+                                   ? Frame{.is_blocked = true}
+                                   : corrections_[obstacle_index].frame;
+  if (obstacle_type == BodyType::kKinematic) {
+    set_frame(state, workspace, index,
+              {has_turned ? compute_travel(state, workspace, index) +
+                                rotate({entry.depth, 0}, entry.normal)
+                          : compute_travel(state, workspace, obstacle_index)});
+  } else if (has_turned) {
+    retreat_body(state, workspace, obstacle_index, {obstacle.transform.position, start_angle});
+  } else if (frame.get_priority() < obstacle_frame.get_priority()) {
+    set_frame(state, workspace, index, obstacle_frame);
+  } else if (frame.get_priority() > obstacle_frame.get_priority()) {
+    set_frame(state, workspace, obstacle_index, frame);
+  } else if (!frame.is_blocked) {
+    // The border of the world has stopped one of them.
+    set_frame(state, workspace, index, {.is_blocked = true});
+  } else {
+    // Rounding has hidden the approach.
+    for (const BodyIndex body_index : {index, obstacle_index}) {
+      if (compute_travel(state, workspace, body_index) != Vector2{}) {
+        retreat_body(state, workspace, body_index, workspace.start_poses[body_index]);
+      }
+    }
+  }
+}
+
+std::optional<CenterEntry> MotionClamp::find_entry(const State& state, const Workspace& workspace,
+                                                   BodyIndex index,
+                                                   BodyIndex obstacle_index) const {
+  const Fixed travel = margins_[index].travel + margins_[obstacle_index].travel;
+  if (is_center_clear(state.bodies[obstacle_index], state.bodies[index].transform.position,
+                      travel + kCenterClearance) ||
+      !is_dynamic(state, index)) [[likely]] {
+    return std::nullopt;
+  }
+  return find_center_entry(state, get_path(state, workspace, index),
+                           get_path(state, workspace, obstacle_index));
+}
+
+void MotionClamp::check_body(State& state, Workspace& workspace, BodyIndex index) {
+  const Box& box = state.bounds[index].box;
+  const uint32_t count_max =
+      std::min(state.properties[index].pair_count + kUnpairedNeighborCountMax, kBodyCountMax);
+  uint32_t count =
+      state.tree.query(box, BoxTree::Filter::kAll, std::span(neighbors_).first(count_max));
+  if (count > count_max) {
+    count = state.tree.query(box, BoxTree::Filter::kStatic, neighbors_);
+  }
+  const std::span<uint16_t> neighbors = std::span(neighbors_).first(count);
+  count -= std::ranges::remove_if(neighbors, [&](BodyIndex neighbor) {
+             return neighbor == index ||
+                    (!find_entry(state, workspace, index, neighbor) &&
+                     !find_entry(state, workspace, neighbor, index)) ||
+                    is_collision_disabled(state, index, neighbor);
+           }).size();
+  sort_by_id(neighbors.first(count), state.properties);
+  for (const BodyIndex neighbor : neighbors.first(count)) {
+    for (const auto& [body_index, obstacle_index] :
+         {std::pair(index, neighbor), std::pair(neighbor, index)}) {
+      if (const auto entry = find_entry(state, workspace, body_index, obstacle_index)) {
+        resolve_entry(state, workspace, body_index, obstacle_index, *entry);
+      }
+    }
+  }
+}
+
+bool MotionClamp::clamp_motions(State& state, Workspace& workspace) {
+  clamped_bodies_.clear();
+  queue_end_ = 0;
+  has_woken_bodies_ = false;
+  const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
+  for (const BodyIndex index : bodies) {
+    const Pose& start = workspace.start_poses[index];
+    margins_[index].travel = compute_travel_max(state.bodies[index], start);
+    // Two slower bodies whose boxes are apart cannot reach each other's centers.
+    if (margins_[index].travel > kHalfExtentMin / 2) {
+      extend_box(state, index, start);
+    }
+  }
+  state.unpaired_bodies.for_each([&](BodyIndex index) { enqueue_body(index); });
+  for (const PairList& list : state.pair_lists) {
+    for (const Pair& pair : list.pairs) {
+      const Margin a = margins_[pair.index_a];
+      const Margin b = margins_[pair.index_b];
+      if (a.travel + b.travel > std::min(a.slack, b.slack) &&
+          (find_entry(state, workspace, pair.index_a, pair.index_b) ||
+           find_entry(state, workspace, pair.index_b, pair.index_a))) [[unlikely]] {
+        enqueue_body(is_dynamic(state, pair.index_a) ? pair.index_a : pair.index_b);
+      }
+    }
+  }
+  sort_by_id(std::span(queue_).first(queue_end_), state.properties);
+  for (uint32_t position = 0; position != queue_end_; ++position) {
+    const BodyIndex index = queue_[position % kBodyCountMax];
+    queued_bodies_.erase(index);
+    check_body(state, workspace, index);
   }
   for (const BodyIndex index : bodies) {
     margins_[index] = {};
-    clamp_counts_[index] = 0;
   }
+  clamped_bodies_.for_each([&](BodyIndex index) {
+    margins_[index] = {};
+    corrections_[index] = {};
+  });
+  return has_woken_bodies_;
 }
 
 }  // namespace tickarena::physics

@@ -44,6 +44,11 @@ constexpr int64_t round_precise(Precise value, int32_t dither) {
   return shift_rounded(value + (dither >> (kUnitFractionBits - kPreciseShift)), kPreciseShift);
 }
 
+/// BodyProperties::energy_surplus from a body's creation or relocation until its first constraint.
+inline constexpr int64_t kInitialEnergySurplus = -1;
+/// Bound on the magnitude of that field.
+inline constexpr int64_t kEnergySurplusMax = int64_t{kSolverSpeedMax} * kSolverSpeedMax;
+
 /// A body may sleep after it has been slow for this many steps.
 inline constexpr int32_t kRestStepCount = 30;
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "simulation/physics/bodies.hpp"
-#include "simulation/physics/joints.hpp"
 #include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
@@ -13,18 +12,15 @@ namespace {
 /// The farthest that a point of a body moves along one axis in a step, by translation and rotation.
 constexpr Fixed kStepTravelMax = 2 * kSpeedMax / kStepsPerSecond;
 
-/// Ray::margin of a sensor, which covers the gap that rounding leaves between touching bodies.
-constexpr Fixed kSensorMargin = to_fixed(0.00005);
-/// Ray::margin of a body's center. No body fits through a gap of twice this width.
-constexpr Fixed kCenterMargin = kHalfExtentMin / 4;
+/// A ray hits a body that it misses by at most this, which covers the gap that rounding leaves
+/// between touching bodies.
+constexpr Fixed kRayMargin = to_fixed(0.00005);
 
 struct Ray {
   Vector2 origin;
   /// Q1.30.
   Vector2 direction;
   Fixed length = 0;
-  /// The ray hits a body that it misses by at most this.
-  Fixed margin = kSensorMargin;
 };
 
 struct Intersection {
@@ -36,7 +32,7 @@ struct Intersection {
 /// The circle's center is the origin of the ray's frame.
 std::optional<Intersection> intersect_circle(const Ray& ray, Fixed radius) {
   const Vector2 center = rotate_inverse(-ray.origin, ray.direction);
-  if (std::abs(center.y) >= radius + ray.margin) {
+  if (std::abs(center.y) >= radius + kRayMargin) {
     return std::nullopt;
   }
   const Fixed half_chord = narrow(compute_square_root(
@@ -67,15 +63,12 @@ std::optional<Intersection> intersect_edges(const Ray& ray, const Polygon& polyg
 }
 
 std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& polygon) {
-  if (ray.margin == 0) {
-    return intersect_edges(ray, polygon);
-  }
   // The distance of a hit must not depend on the ray's length.
   const Ray long_ray{ray.origin, ray.direction, kRayLengthMax};
   const std::optional<Intersection> exact_hit = intersect_edges(long_ray, polygon);
   std::optional<Intersection> hit = exact_hit;
   // A ray that enters a seam misses the polygon or hits an inner edge, unlike a parallel ray.
-  for (const Fixed offset : {-ray.margin, ray.margin}) {
+  for (const Fixed offset : {-kRayMargin, kRayMargin}) {
     const std::optional<Intersection> grazing = intersect_edges(
         {ray.origin + rotate({0, offset}, ray.direction), ray.direction, kRayLengthMax}, polygon);
     if (grazing && (!exact_hit || exact_hit->normal != grazing->normal) &&
@@ -87,23 +80,21 @@ std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& pol
 }
 
 std::optional<Intersection> intersect_body(const State& state, BodyIndex index, const Ray& ray) {
-  const Fixed margin = ray.margin;
   const Body& body = state.bodies[index];
   const Vector2 origin = ray.origin - body.transform.position;
   const Vector2 half_extents = body.extent.half_extents;
   if (std::abs(project(origin, rotate_quarter_turn(ray.direction))) >
-      half_extents.x + half_extents.y + margin) {
+      half_extents.x + half_extents.y + kRayMargin) {
     return std::nullopt;
   }
   if (state.properties[index].shape_type == ShapeType::kCircle) {
-    return intersect_circle({origin, ray.direction, ray.length, margin}, half_extents.x);
+    return intersect_circle({origin, ray.direction, ray.length}, half_extents.x);
   }
   const Vector2 rotation = body.transform.rotation;
   Polygon buffer;
-  std::optional<Intersection> intersection =
-      intersect_polygon({rotate_inverse(origin, rotation), rotate_inverse(ray.direction, rotation),
-                         ray.length, margin},
-                        get_polygon(state, index, buffer));
+  std::optional<Intersection> intersection = intersect_polygon(
+      {rotate_inverse(origin, rotation), rotate_inverse(ray.direction, rotation), ray.length},
+      get_polygon(state, index, buffer));
   if (intersection) {
     intersection->normal = rotate(intersection->normal, rotation);
   }
@@ -143,40 +134,7 @@ bool overlaps_body(const State& state, BodyIndex index, Vector2 center, Fixed ra
       });
 }
 
-void stop_at_static_body(State& state, const Workspace::Sweep& sweep, QueryBudget& budget) {
-  const Vector2 start = sweep.start;
-  Vector2& position = state.bodies[sweep.index].transform.position;
-  const auto candidates =
-      budget.query(state, make_bounding_box(start, position), BoxTree::Filter::kStatic);
-  if (!candidates) {
-    position = start;
-  }
-  if (position == start || candidates->empty()) {
-    return;
-  }
-  // The ray runs a little farther, so that rounding cannot leave the center just inside.
-  const Fixed clearance = kContactDistance / 2;
-  const Vector2 direction = normalize(position - start);
-  const Ray ray{start, direction, project(position - start, direction) + clearance, kCenterMargin};
-  std::span<uint16_t> obstacles = *candidates;
-  const auto removed = std::ranges::remove_if(
-      obstacles, [&](BodyIndex index) { return is_collision_disabled(state, sweep.index, index); });
-  obstacles = obstacles.first(obstacles.size() - removed.size());
-  if (const auto hit = find_nearest_hit(state, obstacles, ray)) {
-    position = compute_point(ray, std::max(hit->distance - clearance, 0));
-    position = {clamp_magnitude(position.x, kCoordinateMax),
-                clamp_magnitude(position.y, kCoordinateMax)};
-  }
-}
-
 }  // namespace
-
-void stop_at_static_bodies(State& state, std::span<const Workspace::Sweep> sweeps) {
-  QueryBudget budget(/*allowance=*/4, /*shared_count=*/32'768);
-  for (const Workspace::Sweep& sweep : sweeps) {
-    stop_at_static_body(state, sweep, budget);
-  }
-}
 
 bool is_point_covered(const State& state, Vector2 point, uint32_t count) {
   const std::span<const uint16_t> candidates = query_bodies(state, make_bounding_box(point, point));

@@ -91,6 +91,10 @@ struct BodyBounds {
 struct BodyProperties {
   /// Derived: kg in Q35.28.
   int64_t mass = 0;
+  /// For EnergyGuard: twice the energy per unit mass that the body's island has regained since its
+  /// minimum, as the square of a Fixed velocity. Negative while it may rise out of an initial
+  /// overlap.
+  int64_t energy_surplus = kInitialEnergySurplus;
   /// Zero if the index is free.
   BodyId id;
   Fixed density = 0;

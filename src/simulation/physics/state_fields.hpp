@@ -43,6 +43,7 @@ template <typename Visitor>
   visit("box.min_y", box.min_y);
   visit("box.max_x", box.max_x);
   visit("box.max_y", box.max_y);
+  visit("energy_surplus", state.properties[index].energy_surplus);
 }
 
 template <typename Visitor>

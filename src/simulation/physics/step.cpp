@@ -9,7 +9,6 @@
 #include "simulation/physics/method_selector.hpp"
 #include "simulation/physics/narrow_phase.hpp"
 #include "simulation/physics/pairs.hpp"
-#include "simulation/physics/queries.hpp"
 #include "simulation/physics/sleep.hpp"
 #include "simulation/physics/workspace.hpp"
 
@@ -43,7 +42,8 @@ void build_contact_graph(State& state, Workspace& workspace) {
   }
   state.unpaired_bodies = deferred_bodies;
   state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
-  workspace.motion_clamp.record_overlaps(graph);
+  workspace.motion_clamp.record_overlaps(state, graph);
+  workspace.energy_guard.record_velocities(state);
   workspace.initial_contact_count = state.contact_count;
 }
 
@@ -169,8 +169,10 @@ void Engine::step() {
   if (state.moved_body_count != awake_count) {
     list_awake_bodies(state);
   }
-  stop_at_static_bodies(state, workspace.sweeps);
-  workspace.motion_clamp.clamp_motions(state, workspace);
+  if (workspace.motion_clamp.clamp_motions(state, workspace)) {
+    list_awake_bodies(state);
+  }
+  workspace.energy_guard.limit_gains(state, workspace);
   if (state.step_count % kSleepPeriod == 0) {
     put_islands_to_sleep(state, workspace);
     prune_pairs(state);

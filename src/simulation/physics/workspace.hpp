@@ -2,13 +2,13 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "simulation/physics/contact_batch_store.hpp"
 #include "simulation/physics/contact_graph.hpp"
 #include "simulation/physics/contact_refresher.hpp"
+#include "simulation/physics/energy_guard.hpp"
 #include "simulation/physics/impact_solver.hpp"
 #include "simulation/physics/island_projector.hpp"
 #include "simulation/physics/island_table.hpp"
@@ -70,6 +70,7 @@ struct Workspace {
   std::vector<IslandCounts> island_counts = std::vector<IslandCounts>(kBodyCountMax + 1);
   SeamFilter seam_filter;
   MotionClamp motion_clamp;
+  EnergyGuard energy_guard;
   /// By PairKind, the contacts whose gap may close during this step.
   std::array<std::vector<uint32_t>, kPairKindCount> closing_contacts;
   /// The contacts of balls that move along a static box or polygon.
@@ -97,12 +98,6 @@ struct Workspace {
   /// Selects the vector width, and so the layout, of `joint_batches`.
   bool has_few_joints = false;
 
-  struct Sweep {
-    BodyIndex index;
-    Vector2 start;
-  };
-  /// The bodies whose centers may have entered a static body.
-  std::vector<Sweep> sweeps;
   /// For find_pairs().
   std::vector<uint16_t> sorted_bodies = std::vector<uint16_t>(kBodyCountMax);
   /// The results of a BoxTree query.
@@ -113,22 +108,5 @@ struct Workspace {
 
 /// Returns the bodies whose boxes overlap `box`, in no defined order. Valid until the next query.
 [[nodiscard]] std::span<const uint16_t> query_bodies(const State& state, const Box& box);
-
-/// Bounds the total number of results of a series of queries, however many boxes overlap. The
-/// outcome depends only on counts, never on the order in which the tree finds the results.
-class QueryBudget {
- public:
-  /// Each query may return `allowance` results, and more while `shared_count` lasts.
-  QueryBudget(uint32_t allowance, uint32_t shared_count)
-      : allowance_(allowance), shared_count_(shared_count) {}
-
-  /// As query_bodies(), but returns nothing if the results exceed the budget.
-  [[nodiscard]] std::optional<std::span<uint16_t>> query(const State& state, const Box& box,
-                                                         BoxTree::Filter filter);
-
- private:
-  uint32_t allowance_;
-  uint32_t shared_count_;
-};
 
 }  // namespace tickarena::physics

@@ -14,29 +14,24 @@ BodyIndex add_axial_body(TestWorld& world, const Shape& shape, double x, double 
                          .friction = to_fixed(0.4)});
 }
 
-/// Returns the greatest gap in the hinges of two anchored links that a heavy ball strikes.
-double measure_struck_hinge_gap(double speed) {
+/// Returns the greatest gap in the hinges of an anchored chain that `ball` strikes.
+double measure_struck_hinge_gap(int hinge_count, const BodyDefinition& ball) {
   TestWorld world(kTopDown);
   const Shape shape = make_crate(0.25, 0.05);
-  const std::array links{add_axial_body(world, shape, 0, 0, BodyType::kStatic),
-                         add_axial_body(world, shape, 0.5, 0), add_axial_body(world, shape, 1, 0)};
-  world.add_body({.shape = make_ball(0.35),
-                  .position = to_fixed(0.610064979, -1.274099666),
-                  .velocity = to_fixed(0, speed),
-                  .density = to_fixed(12.173643551),
-                  .friction = to_fixed(0.4)});
-  for (const int index : {0, 1}) {
-    world.add_joint(links[index], links[index + 1],
+  add_axial_body(world, shape, 0, 0, BodyType::kStatic);
+  for (int index = 0; index < hinge_count; ++index) {
+    world.add_joint(index, add_axial_body(world, shape, 0.5 * (index + 1), 0),
                     {.type = JointType::kRevolute,
                      .anchor_a = to_fixed(0.25, 0),
                      .anchor_b = to_fixed(-0.25, 0)});
   }
+  world.add_body(ball);
   double gap = 0;
   for (int step = 0; step < 20; ++step) {
     world.engine.step();
-    for (const int index : {0, 1}) {
-      const Sample first = world.get_sample(links[index]);
-      const Sample second = world.get_sample(links[index + 1]);
+    for (int index = 0; index < hinge_count; ++index) {
+      const Sample first = world.get_sample(index);
+      const Sample second = world.get_sample(index + 1);
       gap = std::max(
           gap,
           std::hypot(first.x - second.x + (std::cos(first.angle) + std::cos(second.angle)) / 4,
@@ -46,12 +41,19 @@ double measure_struck_hinge_gap(double speed) {
   return gap;
 }
 
-TEST(KnownError, FastHeavyBallOpensAHingeOnADampedFloor) {
-  EXPECT_LT(measure_struck_hinge_gap(10), 0.02);
-  expect_known_error(measure_struck_hinge_gap(28.071735291), 0.02);
+TEST(DampedFloor, FastHeavyBallDoesNotOpenAHinge) {
+  for (int count = 0; count < 60; ++count) {
+    const double speed = count + 0.071735291;
+    EXPECT_LT(measure_struck_hinge_gap(2, {.shape = make_ball(0.35),
+                                           .position = to_fixed(0.610064979, -1.274099666),
+                                           .velocity = to_fixed(0, speed),
+                                           .density = to_fixed(12.173643551)}),
+              0.02)
+        << "speed=" << speed;
+  }
 }
 
-TEST(DampedFloor, OncomingWallDoesNotDeflectCollidingCratesSideways) {
+TEST(DampedFloor, OncomingWallDoesNotDeflectCollidingCrates) {
   TestWorld world(kTopDown);
   const Shape shape = make_crate(0.135248244, 0.135248244);
   const BodyIndex crate = add_axial_body(world, shape, -0.689664446, 5.516304796);
@@ -63,10 +65,10 @@ TEST(DampedFloor, OncomingWallDoesNotDeflectCollidingCratesSideways) {
     world.engine.step();
     lateral_speed = std::max(lateral_speed, std::abs(world.get_sample(crate).velocity_y));
   }
-  EXPECT_LT(lateral_speed, 0.15);
+  EXPECT_LT(lateral_speed, 0.04);
 }
 
-TEST(DampedFloor, PaddleLaunchesAShortInelasticRowAtItsOwnSpeed) {
+TEST(DampedFloor, PaddleGivesAShortInelasticRowItsOwnSpeed) {
   constexpr double kPaddleSpeed = 3.00789441;
   TestWorld world(kTopDown);
   add_axial_body(world, make_crate(0.3, 2), -0.529266808, kPaddleSpeed, BodyType::kKinematic);

@@ -149,10 +149,10 @@ TEST(EnergyProperty, WreckingBallOnAChainGainsLittleEnergy) {
       40, [](Trial& trial) { trial.expect_below("gain", measure_wrecking_ball_gain(trial), 1); });
 }
 
-TEST(KnownError, WreckingBallOnAChainRegainsEnergy) {
+TEST(Approximation, WreckingBallOnAChainRegainsEnergy) {
   double gain = 0;
   run_trials(40, [&](Trial& trial) { gain = std::max(gain, measure_wrecking_ball_gain(trial)); });
-  expect_known_error(gain, 0.1);
+  expect_approximation(gain, 0.3);
 }
 
 TEST(EnergyProperty, StruckUnevenPairMovesAsOneOnADampedFloor) {
@@ -204,12 +204,8 @@ double measure_ejection_rate(uint64_t seed_count) {
   return static_cast<double>(ejection_count) / trial_count;
 }
 
-TEST(EnergyProperty, KinematicPaddleSeldomEjectsABody) {
-  EXPECT_LE(measure_ejection_rate(120), 0.06);
-}
-
-TEST(KnownError, KinematicPaddleEjectsAJammedBody) {
-  expect_known_error(measure_ejection_rate(45), 0.001);
+TEST(EnergyProperty, KinematicPaddleEjectsNoBody) {
+  EXPECT_EQ(measure_ejection_rate(120), 0);
 }
 
 /// Returns a wall of 4 by 12 boxes that ran for `seconds` in version 2, after its upgrade.

@@ -61,13 +61,15 @@ class Trial {
 };
 
 /// Calls `run_trial(trial)` for `trial_count` seeds, times TICKARENA_TRIAL_FACTOR if that is set.
+/// They start at TICKARENA_FIRST_SEED, or at 1.
 template <typename Function>
 void run_trials(uint64_t trial_count, const Function& run_trial) {
   if (const char* factor = std::getenv("TICKARENA_TRIAL_FACTOR")) {
     trial_count *= std::stoull(factor);
   }
-  for (uint64_t seed = 1; seed <= trial_count; ++seed) {
-    Trial trial(seed);
+  const char* first_seed = std::getenv("TICKARENA_FIRST_SEED");
+  for (uint64_t index = 0; index < trial_count; ++index) {
+    Trial trial(index + (first_seed != nullptr ? std::stoull(first_seed) : 1));
     run_trial(trial);
   }
 }
@@ -87,6 +89,12 @@ void run_trials(uint64_t trial_count, std::initializer_list<uint64_t> extra_seed
 inline void expect_known_error(double error, double tolerance) {
   testing::Test::RecordProperty("error", fmt::format("{:.3g}", error));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, tolerance), "tolerance");
+}
+
+/// Pins a figure of the approximations in docs/physics.md.
+inline void expect_approximation(double error, double error_max) {
+  testing::Test::RecordProperty("error", fmt::format("{:.3g}", error));
+  EXPECT_LT(error, error_max);
 }
 
 inline Angle convert_to_angle(double radians) {

@@ -214,11 +214,11 @@ TEST(SettlingProperty, StruckRowThatDriftsOnADampedFloorMovesAsOne) {
   });
 }
 
-TEST(SettlingProperty, RowOf28WithSubmillimeterGapsDoesNotReboundFromAWall) {
+TEST(SettlingProperty, LongRowWithSubmillimeterGapsStopsAtAWall) {
   EXPECT_LT(measure_row_rebound(0, 28, 0.0003, 8), 0.02);
 }
 
-TEST(KnownError, BodyWithoutRestitutionReboundsFromALargePile) {
+TEST(Approximation, BodyWithoutRestitutionReboundsFromALargePile) {
   constexpr int kRowCount = 10;
   constexpr double kSpeed = 8;
   TestWorld world(kTopDown);
@@ -236,7 +236,7 @@ TEST(KnownError, BodyWithoutRestitutionReboundsFromALargePile) {
     world.engine.step();
     rebound = std::max(rebound, -world.get_sample(projectile).velocity_x / kSpeed);
   }
-  expect_known_error(rebound, 0.02);
+  expect_approximation(rebound, 0.035);
 }
 
 /// Throws `lane_count` adjacent balls of 0.1 m, each at two others that are 5 cm apart on a damped
@@ -307,12 +307,12 @@ TEST(DampedFloor, RowThatIsStruckAgainstAWallGainsNoEnergy) {
   });
 }
 
-TEST(DampedFloor, StruckBallDoesNotPassThroughTheNextInALargeIsland) {
+TEST(DampedFloor, StruckBallStaysBehindTheNextInALargeIsland) {
   EXPECT_LT(measure_struck_ball_lead(40, 1, 4), 0);
-  EXPECT_LT(measure_struck_ball_lead(40, 1, 40), 0);
+  EXPECT_LT(measure_struck_ball_lead(40, 1, 40), -0.05);
 }
 
-TEST(KnownError, FarHeavierBoxSinksIntoAPile) {
+TEST(Approximation, FarHeavierBoxSinksIntoAPile) {
   TestWorld world(kSideView);
   world.add_floor();
   world.add_wall(make_crate(0.5, 10), -0.6, 0);
@@ -338,12 +338,12 @@ TEST(KnownError, FarHeavierBoxSinksIntoAPile) {
       }
     }
   }
-  expect_known_error(overlap, 0.02);
+  expect_approximation(overlap, 0.095);
 }
 
-TEST(KnownError, WallOfThousandsOfBoxesSinks) {
+TEST(Approximation, WallOfThousandsOfBoxesSinks) {
   TestWorld world(kSideView);
-  expect_known_error(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.02);
+  expect_approximation(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.96);
 }
 
 }  // namespace

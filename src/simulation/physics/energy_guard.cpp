@@ -1,0 +1,327 @@
+#include "simulation/physics/energy_guard.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "simulation/physics/workspace.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+/// An island may regain 2^-7 of its kinetic energy, plus what rounding adds: the energy of the
+/// following speed and height.
+constexpr int kAllowanceShift = 7;
+constexpr int64_t kNoiseSpeed = to_fixed(0.001);
+constexpr int64_t kNoiseHeight = to_fixed(0.0001);
+/// A kinematic body gives a body at rest at most this many times its own speed in an impact.
+constexpr int64_t kImpactSpeedFactor = 2;
+
+/// Returns twice the kinetic energy per unit mass.
+int64_t compute_speed_square(const Motion& motion) {
+  return dot(motion.velocity, motion.velocity) + int64_t{motion.spin} * motion.spin;
+}
+
+/// Returns twice the potential energy per unit mass that the body has gained in this step.
+int64_t compute_lift_energy(const State& state, const Workspace& workspace, BodyIndex index) {
+  return 2 * dot(state.settings.gravity,
+                 workspace.start_poses[index].position - state.bodies[index].transform.position);
+}
+
+int64_t bound_gravity(const State& state) {
+  return std::abs(state.settings.gravity.x) + std::abs(state.settings.gravity.y);
+}
+
+/// Returns the radians per second of a spring, as a Fixed.
+int64_t compute_angular_frequency(const JointDefinition& spring) {
+  return multiply(spring.frequency, to_fixed(kRadiansPerTurn), kFixedFractionBits);
+}
+
+/// Returns twice the energy of a spring, before and after this step.
+std::array<Int128, 2> compute_spring_energies(const State& state, const Workspace& workspace,
+                                              const Joint& joint) {
+  const JointDefinition& definition = joint.definition;
+  Vector2 start_offset;
+  Vector2 end_offset;
+  for (const int side : {0, 1}) {
+    const BodyIndex index = joint.body_indices[side];
+    const Vector2 anchor = side == 0 ? definition.anchor_a : definition.anchor_b;
+    const Transform& transform = state.bodies[index].transform;
+    const Pose& pose = workspace.start_poses[index];
+    const Vector2 end = transform.position + rotate(anchor, transform.rotation);
+    const Vector2 start = state.awake_bodies.contains(index)
+                              ? pose.position + rotate(anchor, compute_rotation(pose.angle))
+                              : end;
+    start_offset = start - start_offset;
+    end_offset = end - end_offset;
+  }
+  const int64_t rate = compute_angular_frequency(definition);
+  const auto compute_energy = [&](Vector2 offset) {
+    const Int128 speed = rate * (compute_length(offset) - definition.length) / kFixedOne;
+    return speed * speed;
+  };
+  const int32_t share_a = joint.constants.share_a;
+  const bool is_a_lighter = share_a > kUnitOne / 2;
+  const Int128 reduced_mass =
+      Int128{state.properties[joint.body_indices[is_a_lighter ? 0 : 1]].mass} *
+      (is_a_lighter ? share_a : kUnitOne - share_a) / kUnitOne;
+  return {reduced_mass * compute_energy(start_offset), reduced_mass * compute_energy(end_offset)};
+}
+
+/// Returns the Q1.30 square root of `part` / `whole`, where 0 <= `part` < `whole`.
+int32_t compute_ratio_root(Int128 part, Int128 whole) {
+  const Int128 divisor = whole / kUnitOne + 1;
+  const auto ratio = static_cast<int64_t>(part / divisor * kUnitOne / (whole / divisor));
+  return narrow(compute_square_root(ratio * kUnitOne));
+}
+
+/// Multiplies the motion relative to `velocity` by the Q1.30 `factor`.
+void scale_motion(Motion& motion, Vector2 velocity, int32_t factor) {
+  motion.velocity = velocity + scale(motion.velocity - velocity, factor);
+  motion.spin = multiply(motion.spin, factor, kUnitFractionBits);
+}
+
+/// Divides `surplus` among the bodies by their masses, which lets islands split and merge.
+void store_surplus(State& state, IndexRange bodies, Int128 surplus) {
+  int64_t mass = 0;
+  for (const BodyIndex index : bodies) {
+    mass += state.properties[index].mass;
+  }
+  const auto specific_surplus = static_cast<int64_t>(
+      std::clamp<Int128>(surplus / mass, -kEnergySurplusMax, kEnergySurplusMax));
+  for (const BodyIndex index : bodies) {
+    state.properties[index].energy_surplus =
+        specific_surplus == kInitialEnergySurplus ? 0 : specific_surplus;
+  }
+}
+
+/// Returns a bound on twice the energy that lifts the island out of the overlaps of its new bodies.
+Int128 compute_overlap_energy(const State& state, Workspace& workspace, const Island& island) {
+  ContactGraph& graph = workspace.graph;
+  int64_t mass = 0;
+  int64_t height = 0;
+  for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
+    mass += state.properties[index].mass;
+    Fixed overlap = 0;
+    if (state.properties[index].energy_surplus == kInitialEnergySurplus) {
+      graph.for_each_contact(index, [&](uint32_t contact_index) {
+        overlap = std::max(overlap, -get_least_separation(graph.get_contacts()[contact_index],
+                                                          graph.get_manifolds()[contact_index]));
+      });
+    }
+    height += overlap;
+  }
+  return Int128{mass} * 2 * bound_gravity(state) * std::min<int64_t>(height, kCoordinateMax);
+}
+
+}  // namespace
+
+/// Energies are doubled, and are a mass times two Fixed velocities.
+struct EnergyGuard::Balance {
+  void add_spring(const State& state, const Workspace& workspace, const Joint& joint) {
+    const std::array<Int128, 2> energies = compute_spring_energies(state, workspace, joint);
+    gain += energies[1] - energies[0];
+    // The sum with the kinetic energy oscillates with the square of the phase of a substep.
+    const int64_t phase = compute_angular_frequency(joint.definition) / kSubstepsPerSecond;
+    for (const int time : {0, 1}) {
+      spring_errors[time] +=
+          (energies[time] >> kFixedFractionBits) * (phase * phase / (2 * kFixedOne));
+    }
+  }
+
+  /// What the island had regained since its minimum before this step.
+  Int128 surplus = 0;
+  Int128 gain = 0;
+  /// The part of its springs' energy that may be an error of integration, before and after.
+  std::array<Int128, 2> spring_errors{};
+};
+
+/// The bodies outside an island that it touches or is linked to.
+struct EnergyGuard::Boundary {
+  Boundary(const State& state, const Workspace& workspace, const Island& island) {
+    for (const uint32_t joint_index : workspace.island_table.get_joints(island)) {
+      for (const BodyIndex index : state.joints[joint_index].body_indices) {
+        if (state.properties[index].type != BodyType::kDynamic) {
+          add_body(state, index);
+        }
+      }
+    }
+    for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
+      if (static_cast<int32_t>(workspace.graph.get_used_colors(index)) < 0) {
+        workspace.graph.for_each_contact(index, [&](uint32_t contact_index) {
+          add_contact(state, workspace.graph.get_contacts()[contact_index]);
+        });
+      }
+    }
+  }
+
+  void add_contact(const State& state, ContactGraph::Contact contact) {
+    if (const PairMaterial& material = get_material(state, contact); material.immovable_mask != 0) {
+      const BodyIndex index = material.share_a == 0 ? contact.index_a : contact.index_b;
+      const Pair& pair = state.pair_lists[contact.pair_kind].pairs[contact.pair_index];
+      add_body(state, index);
+      restitution = std::max(restitution, material.restitution);
+      has_loaded_kinematic_contact |= state.properties[index].type == BodyType::kKinematic &&
+                                      std::ranges::max(pair.normal_impulses) > 0;
+    }
+  }
+
+  void add_body(const State& state, BodyIndex index) {
+    has_two_bodies |= last_index != kNoIndex && last_index != index;
+    last_index = index;
+    const Body& body = state.bodies[index];
+    const Fixed rim_speed =
+        multiply(std::abs(body.motion.spin), body.extent.spin_leverage, kFixedFractionBits);
+    speed = std::max(speed, compute_length(body.motion.velocity) + rim_speed);
+  }
+
+  /// That of their fastest point.
+  Fixed speed = 0;
+  /// The greatest of their contacts.
+  Fixed restitution = 0;
+  uint16_t last_index = kNoIndex;
+  bool has_two_bodies = false;
+  bool has_loaded_kinematic_contact = false;
+};
+
+void EnergyGuard::record_velocities(const State& state) {
+  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+    starts_[index] = {state.bodies[index].motion, state.bodies[index].activity};
+  }
+}
+
+void EnergyGuard::limit_surplus(State& state, const Workspace& workspace, const Island& island,
+                                const Balance& balance, const Boundary& boundary) const {
+  const IndexRange bodies = workspace.island_table.get_bodies(island);
+  const int64_t noise = kNoiseSpeed * kNoiseSpeed + 2 * kNoiseHeight * bound_gravity(state);
+  Int128 allowance = 0;
+  Int128 mass = 0;
+  Int128 momentum_x = 0;
+  Int128 momentum_y = 0;
+  for (const BodyIndex index : bodies) {
+    const Int128 body_mass = state.properties[index].mass;
+    allowance +=
+        body_mass * ((compute_speed_square(starts_[index].motion) >> kAllowanceShift) + noise);
+    mass += body_mass;
+    momentum_x += body_mass * state.bodies[index].motion.velocity.x;
+    momentum_y += body_mass * state.bodies[index].motion.velocity.y;
+  }
+  const Int128 surplus_max =
+      std::max(balance.surplus - balance.spring_errors[0], allowance) + balance.spring_errors[1];
+  const Int128 excess = balance.surplus + balance.gain - surplus_max;
+  store_surplus(state, bodies, surplus_max + std::min<Int128>(excess, 0));
+  if (excess <= 0) {
+    return;
+  }
+  const auto compute_relative_energy = [&](Vector2 velocity) {
+    Int128 energy = 0;
+    for (const BodyIndex index : bodies) {
+      const Motion& motion = state.bodies[index].motion;
+      energy += Int128{state.properties[index].mass} *
+                compute_speed_square({motion.velocity - velocity, motion.spin});
+    }
+    return energy;
+  };
+  // An isolated island keeps its momentum, unless that holds the excess.
+  Vector2 velocity{static_cast<Fixed>(momentum_x / mass), static_cast<Fixed>(momentum_y / mass)};
+  if (boundary.last_index != kNoIndex || compute_relative_energy(velocity) < excess) {
+    velocity = {};
+  }
+  const Int128 energy = compute_relative_energy(velocity);
+  const int32_t factor = energy > excess ? compute_ratio_root(energy - excess, energy) : 0;
+  for (const BodyIndex index : bodies) {
+    scale_motion(state.bodies[index].motion, velocity, factor);
+  }
+}
+
+void EnergyGuard::limit_speeds(State& state, const Workspace& workspace, const Island& island,
+                               const Boundary& boundary) const {
+  const Vector2 gravity = scale(state.settings.gravity, kSubstepDuration);
+  int64_t free_square = 0;
+  for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
+    const auto& [motion, activity] = starts_[index];
+    const Vector2 change = activity.velocity_change + gravity;
+    const Motion free_motion{
+        motion.velocity + Vector2{kSubstepCount * change.x, kSubstepCount * change.y},
+        motion.spin + kSubstepCount * activity.spin_change};
+    free_square =
+        std::max({free_square, compute_speed_square(motion), compute_speed_square(free_motion)});
+  }
+  // A piston heats a gas, whose contacts carry no load.
+  const int64_t restitution = boundary.has_loaded_kinematic_contact ? 0 : boundary.restitution;
+  const int64_t impact_speed =
+      kImpactSpeedFactor *
+      (boundary.speed + compute_square_root(free_square) * restitution / kFixedOne);
+  const int64_t square_max = std::max(free_square, impact_speed * impact_speed);
+  for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
+    Motion& motion = state.bodies[index].motion;
+    if (const int64_t square = compute_speed_square(motion); square > square_max) {
+      scale_motion(motion, {}, compute_ratio_root(square_max, square));
+    }
+  }
+}
+
+void EnergyGuard::check_island(State& state, Workspace& workspace, const Island& island) const {
+  const IndexRange bodies = workspace.island_table.get_bodies(island);
+  Balance balance;
+  bool has_force = false;
+  bool has_new_body = false;
+  for (const BodyIndex index : bodies) {
+    const auto& [motion, activity] = starts_[index];
+    if ((activity.velocity_change.x | activity.velocity_change.y | activity.spin_change) != 0) {
+      if (!island.touches_kinematic_body) {
+        return;
+      }
+      has_force = true;
+    }
+    const BodyProperties& properties = state.properties[index];
+    has_new_body |= properties.energy_surplus == kInitialEnergySurplus;
+    balance.surplus += Int128{properties.mass} * properties.energy_surplus;
+    balance.gain += Int128{properties.mass} *
+                    (compute_speed_square(state.bodies[index].motion) -
+                     compute_speed_square(motion) + compute_lift_energy(state, workspace, index));
+  }
+  for (const uint32_t joint_index : workspace.island_table.get_joints(island)) {
+    const Joint& joint = state.joints[joint_index];
+    if (joint.constants.motor_speed != 0 && joint.definition.motor_force_max != 0) {
+      return;
+    }
+    if (joint.definition.type == JointType::kSpring) {
+      balance.add_spring(state, workspace, joint);
+    }
+  }
+  if (has_new_body) {
+    balance.surplus -= compute_overlap_energy(state, workspace, island);
+  }
+  if (balance.gain <= 0) {
+    if (balance.surplus > 0 || has_new_body) {
+      store_surplus(state, bodies,
+                    std::max(balance.surplus + balance.gain, std::min<Int128>(balance.surplus, 0)));
+    }
+    return;
+  }
+  const Boundary boundary(state, workspace, island);
+  if (boundary.speed == 0 && !has_force) {
+    limit_surplus(state, workspace, island, balance, boundary);
+  } else if (boundary.speed != 0 && boundary.has_two_bodies) {
+    limit_speeds(state, workspace, island, boundary);
+  }
+}
+
+void EnergyGuard::limit_gains(State& state, Workspace& workspace) {
+  const IslandTable& table = workspace.island_table;
+  for (const uint16_t root : table.get_roots()) {
+    check_island(state, workspace, table.get_island(root));
+  }
+  // The clamp may have shortened the fall of a body without a constraint.
+  workspace.motion_clamp.get_clamped_bodies().for_each([&](BodyIndex index) {
+    if (const Island& island = table.get_island(table.get_root(index));
+        (island.contacts.count | island.joints.count) == 0) {
+      check_island(state, workspace, island);
+    }
+  });
+  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+    starts_[index] = {};
+  }
+}
+
+}  // namespace tickarena::physics

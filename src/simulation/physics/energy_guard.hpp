@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "simulation/physics/island_table.hpp"
+
+namespace tickarena::physics {
+
+struct Workspace;
+
+/// Compares each island's energy before and after a step, whichever methods have solved it.
+///
+/// An unpowered island loses what it has regained beyond a small allowance. That is a bound on the
+/// sum over steps, so an error that oscillates costs no energy. In an island that a kinematic body
+/// may jam against another immovable body, the gain must not eject a body.
+class EnergyGuard {
+ public:
+  /// Precedes the first change of a velocity in a step.
+  void record_velocities(const State& state);
+  /// Follows MotionClamp. Workspace::start_poses must have every awake body.
+  void limit_gains(State& state, Workspace& workspace);
+
+ private:
+  struct Start {
+    Motion motion;
+    Activity activity;
+  };
+  struct Balance;
+  struct Boundary;
+
+  void check_island(State& state, Workspace& workspace, const Island& island) const;
+  void limit_surplus(State& state, const Workspace& workspace, const Island& island,
+                     const Balance& balance, const Boundary& boundary) const;
+  void limit_speeds(State& state, const Workspace& workspace, const Island& island,
+                    const Boundary& boundary) const;
+
+  /// By body index. Zero between steps, as for a body that wakes within one.
+  std::vector<Start> starts_ = std::vector<Start>(kBodyCountMax);
+};
+
+}  // namespace tickarena::physics

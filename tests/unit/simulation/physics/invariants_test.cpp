@@ -1,0 +1,158 @@
+#include "random_scene.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+constexpr int kStepCount = 120;
+constexpr double kEnergyGainMax = 0.02;
+
+/// Steps the world after each call of `apply_input`, and expects that no center enters a body.
+InvariantChecker run_checked(
+    TestWorld& world, const Trial& trial, const std::function<void()>& apply_input = [] {}) {
+  InvariantChecker checker(world.engine);
+  for (int step = 0; step < kStepCount; ++step) {
+    apply_input();
+    world.engine.step();
+    checker.check_step();
+  }
+  const std::vector<std::string>& entries = checker.get_entries();
+  trial.expect_below(entries.empty() ? "" : entries.front() + " entry_count",
+                     static_cast<double>(entries.size()), 1);
+  return checker;
+}
+
+void check_unpowered_scene(RandomScene& scene, const Trial& trial) {
+  scene.add_static_bodies();
+  trial.expect_below("energy_gain", run_checked(scene.world, trial).get_energy_gain(),
+                     kEnergyGainMax);
+}
+
+TEST(Invariants, HoldWhenAProjectileStrikesACluster) {
+  run_trials(150, [](Trial& trial) {
+    RandomScene scene(trial, 200);
+    scene.add_cluster();
+    scene.add_projectile(trial.draw_uniform("speed", 0.5, 60));
+    check_unpowered_scene(scene, trial);
+  });
+}
+
+TEST(Invariants, HoldWhenAllBodiesMove) {
+  run_trials(100, [](Trial& trial) {
+    RandomScene scene(trial, 100);
+    scene.add_cluster(trial.draw_magnitude("speed", 0.5, 60));
+    check_unpowered_scene(scene, trial);
+  });
+}
+
+TEST(Invariants, HoldWhenAProjectileStrikesALinkage) {
+  run_trials(150, [](Trial& trial) {
+    RandomScene scene(trial, 30);
+    scene.add_linkage(/*has_motors=*/false);
+    scene.add_projectile(trial.draw_magnitude("speed", 0.5, 60));
+    scene.add_cluster();
+    check_unpowered_scene(scene, trial);
+  });
+}
+
+TEST(Invariants, HoldUnderMotors) {
+  run_trials(60, [](Trial& trial) {
+    RandomScene scene(trial, 60);
+    scene.add_linkage(/*has_motors=*/true);
+    scene.add_cluster();
+    scene.add_static_bodies();
+    run_checked(scene.world, trial);
+  });
+}
+
+TEST(Invariants, HoldUnderForcesOnManyBodies) {
+  run_trials(60, [](Trial& trial) {
+    RandomScene scene(trial, 60);
+    if (trial.draw_index("has_linkage", 2) == 1) {
+      scene.add_linkage(/*has_motors=*/false);
+    }
+    scene.add_cluster();
+    scene.add_static_bodies();
+    const double force = trial.draw_magnitude("force", 1, 30'000);
+    const double torque = force * std::max(0.0, trial.draw_uniform("lever", -1, 1));
+    const BodyIndex stride = 1 + trial.draw_index("skipped_count", 4);
+    // All forces point to one spot, which may be behind a wall.
+    const Point target = scene.get_side_length() * Point(trial.draw_uniform("target_x", 0, 1.5),
+                                                         trial.draw_uniform("target_y", -0.5, 1));
+    TestWorld& world = scene.world;
+    run_checked(world, trial, [&] {
+      for (BodyIndex index = 0; index < world.engine.get_body_index_limit(); index += stride) {
+        const Sample sample = world.get_sample(index);
+        const Point vector = std::polar(force, std::arg(target - Point(sample.x, sample.y)));
+        world.engine.apply_force(index, to_fixed(vector.real(), vector.imag()), to_force(torque));
+      }
+    });
+  });
+}
+
+TEST(Invariants, HoldWhenARoverRamsAClusterAndTheRoverCanLeave) {
+  run_trials(100, [](Trial& trial) {
+    RandomScene scene(trial, 100);
+    scene.add_cluster();
+    const BodyIndex rover = scene.add_rover();
+    TestWorld& world = scene.world;
+    world.add_wall(make_crate(0.5, 200), scene.get_side_length() + 0.5, 0);
+    const bool has_gravity = world.engine.get_settings().gravity != Vector2{};
+    if (has_gravity) {
+      world.add_wall(make_crate(250, 0.5), 150, -0.5);
+    }
+    const bool has_wheels = trial.draw_index("has_wheels", 2) == 1;
+    const Force force = to_force(trial.draw_magnitude("force", 300, 30'000));
+    run_checked(world, trial, [&] {
+      has_wheels ? world.engine.apply_drive(rover, kWheelSpeedMax, kWheelSpeedMax)
+                 : world.engine.apply_force(rover, {force, 0}, 0);
+    });
+    // Under gravity, bodies that are too heavy for the rover can bury it.
+    if (has_gravity) {
+      return;
+    }
+    const Sample start = world.get_sample(rover);
+    double distance = 0;
+    run_checked(world, trial, [&] {
+      // The traction of its wheels.
+      world.engine.apply_force(rover, {to_force(-270), 0}, 0);
+      const Sample sample = world.get_sample(rover);
+      distance = std::max(distance, std::hypot(sample.x - start.x, sample.y - start.y));
+    });
+    trial.expect_below("missing_distance", 1 - distance, 0);
+  });
+}
+
+TEST(Invariants, HoldWhenAKinematicBodyPushesOrJamsACluster) {
+  run_trials(200, [](Trial& trial) {
+    RandomScene scene(trial, 100);
+    if (trial.draw_index("has_no_linkage", 4) == 0) {
+      scene.add_linkage(/*has_motors=*/false);
+    }
+    scene.add_cluster();
+    const double speed = trial.draw_magnitude("speed", 1, 60);
+    scene.add_kinematic_body(speed);
+    if (trial.draw_index("has_static_bodies", 3) != 0) {
+      scene.add_static_bodies();
+    }
+    run_checked(scene.world, trial);
+  });
+}
+
+TEST(Invariants, KinematicBodyEjectsNoBodyThatItJams) {
+  run_trials(200, [](Trial& trial) {
+    RandomScene scene(trial, 100);
+    // The momentum of a heavy body can wedge out a light one at any speed.
+    scene.make_bodies_uniform();
+    scene.add_cluster();
+    const double speed = trial.draw_magnitude("speed", 1, 15);
+    scene.add_kinematic_body(speed);
+    scene.add_static_bodies();
+    const double fall_speed = std::sqrt(
+        -2 * to_double(scene.world.engine.get_settings().gravity.y) * scene.get_side_length());
+    trial.expect_below("speed_ratio",
+                       (run_checked(scene.world, trial).get_speed_max() - fall_speed) / speed, 3);
+  });
+}
+
+}  // namespace
+}  // namespace tickarena::physics
