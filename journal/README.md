@@ -87,6 +87,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [streamed-experiments](streamed-experiments.md): a 448 MB lesson through a gateway, and safe retries.
 - [standards-review](standards-review.md): tokens and HTTP against their RFCs.
 - [gateway-and-tokens](gateway-and-tokens.md): tokens, authorization, floods and WebSocket parsing.
+- [key-registry](key-registry.md): key states by command instead of inference, tokens without an origin, and isolated nodes.
 - [revocation](revocation.md): revocation, the roster and teacher actions.
 - [node-authentication](node-authentication.md): mutual TLS between nodes.
 

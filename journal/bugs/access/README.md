@@ -23,7 +23,7 @@ Tokens, keys, links, revocations and quotas.
 - [One of two gateways with a wrong file ended sign-in on both](bug-one-gateway-ends-sign-in.md)
 - [One gateway with a wrong key or clock closed clients for good](bug-one-gateway-rejects-token.md)
 - [One router with a wrong key or clock closed clients for good](bug-one-router-rejects-token.md)
-- [An outdated file on the only running gateway deletes sign-in keys (open)](bug-outdated-file-deletes-sign-in-key.md)
+- [An outdated file on the only running gateway deleted sign-in keys](bug-outdated-file-deletes-sign-in-key.md)
 - [Nodes accepted a deleted key if they were the majority, or if restarts had deleted it](bug-outdated-nodes-accept-deleted-key.md)
 - [The confirmation of Revoke omitted the descendants of an expired link](bug-revoke-omits-expired-parent.md)
 - [A host that missed a key's deletion while running accepted the key after a restart](bug-running-host-missed-key-deletion.md)

@@ -1,4 +1,4 @@
-# An outdated file on the only running gateway deletes sign-in keys (open)
+# An outdated file on the only running gateway deleted sign-in keys
 
 **Found by.** An independent review of the stored key deletions.
 
@@ -23,3 +23,5 @@ visible and one reload ends it.
 **Test.** `KnownError.OutdatedFileOnTheOnlyRunningGatewayDeletesASignInKey`.
 
 **Cost.** None; nothing changed.
+
+**Fix.** Files no longer change a key's state; see [key-registry](../../key-registry.md).

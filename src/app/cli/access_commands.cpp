@@ -50,8 +50,15 @@ Result<void> remove_student(ApiClient& client, uint64_t arena_id, uint32_t parti
 
 Result<void> revoke_subject(ApiClient& client, const std::string& field, const std::string& value,
                             bool prints_json) {
-  return print_object(request_json(client, "POST", "/v1/revocations", {{field, value}}),
-                      prints_json);
+  TICKARENA_RETURN_IF_ERROR(
+      print_object(request_json(client, "POST", "/v1/revocations", {{field, value}}), prints_json));
+  if (!prints_json) {
+    fmt::print(
+        stderr,
+        "Any link from before release 0.3.0 ends too, because it names no creator. Links that "
+        "0.3.0 created from one do not; end those with `tickarena arena revoke-link`.\n");
+  }
+  return {};
 }
 
 }  // namespace tickarena::cli
