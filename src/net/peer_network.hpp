@@ -23,6 +23,7 @@ enum class Channel : uint8_t {
   kWatch = 8,       ///< Replica sets and arena status, between router and sequencer.
   kFrame = 9,       ///< Frames and snapshots, to a router from a simulator or another router.
   kOperator = 10,   ///< Log status and forced recovery, between the CLI and a sequencer.
+  kDirectory = 11,  ///< Responses to a sequencer's requests on kArena.
 };
 
 /// Messages are ordered within a lane only.

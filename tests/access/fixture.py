@@ -38,15 +38,19 @@ async def receive_error(socket):
 
 
 class ClusterTest(unittest.IsolatedAsyncioTestCase):
+    # The sequencers beyond the first three are not started.
+    SPARE_COUNT = 0
+
     @classmethod
     def setUpClass(cls):
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory(dir="/var/tmp")))
-        cls.cluster = cls.enterClassContext(Cluster(BINARY, directory, 3))
+        cls.cluster = cls.enterClassContext(Cluster(BINARY, directory, 3, cls.SPARE_COUNT))
         (directory / "sign_in.pem").touch()
         for node_id in cls.cluster.gateways:
             with cls.cluster.get_configuration_path(node_id).open("a") as file:
                 file.write('token_public_key_file = "sign_in.pem"\n')
-        cls.cluster.start_nodes(cls.cluster.node_ids)
+        spare_ids = cls.cluster.sequencers[3:]
+        cls.cluster.start_nodes([id for id in cls.cluster.node_ids if id not in spare_ids])
         cls.admin = cls.cluster.api.admin_token
         cls.url = cls.cluster.api.gateway_urls[0]
 

@@ -22,12 +22,13 @@ AdminClient::AdminClient(Harness& harness, const std::string& host)
     : AdminClient(harness, host, harness.cluster.get_client_urls(NodeRole::kGateway), "admin") {}
 
 AdminClient::AdminClient(Harness& harness, const std::string& host,
-                         std::vector<std::string> gateway_urls, const std::string& subject)
+                         std::vector<std::string> gateway_urls, const std::string& subject,
+                         Role role)
     : harness_(harness),
       machine_(harness.simulation.add_machine(host)),
       environment_(machine_.start_process()),
       gateway_urls_(std::move(gateway_urls)),
-      token_(harness.cluster.sign_token(Role::kAdmin, std::nullopt, subject)),
+      token_(harness.cluster.sign_token(role, std::nullopt, subject)),
       http_client_(machine_.emplace<HttpClient>(environment_)),
       api_(machine_.emplace<GatewayApi>(environment_, gateway_urls_, 2s)) {}
 

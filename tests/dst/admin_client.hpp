@@ -8,9 +8,9 @@ namespace tickarena::dst {
 class AdminClient {
  public:
   AdminClient(Harness& harness, const std::string& host);
-  /// Uses only `gateway_urls`, with a token of `subject`.
+  /// Uses only `gateway_urls`, with a token of `subject` and `role`.
   AdminClient(Harness& harness, const std::string& host, std::vector<std::string> gateway_urls,
-              const std::string& subject);
+              const std::string& subject, Role role = Role::kAdmin);
 
   /// Sends one request to a random gateway. `callback` gets the body of a 2xx response.
   void send_request(const std::string& method, const std::string& target, Bytes body,

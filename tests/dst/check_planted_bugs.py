@@ -37,6 +37,35 @@ class PlantedBug:
 
 PLANTED_BUGS = [
     PlantedBug(
+        "release_before_fence",
+        ("listing", "quota", "duplicate"),
+        "src/cluster/directory/directory_client.cpp",
+        "&pb::Ticket::arena_id) != 0",
+        "&pb::Ticket::arena_id) < 0",
+    ),
+    PlantedBug(
+        "reserve_used_key",
+        ("duplicate",),
+        "src/roles/sequencer/state/directory_state.cpp",
+        "reservation.requires_unused_key() &&",
+        "false &&",
+    ),
+    PlantedBug(
+        "reserve_beyond_quota",
+        ("quota",),
+        "src/roles/sequencer/state/directory_state.cpp",
+        "count_max - 1",
+        "count_max",
+    ),
+    PlantedBug(
+        "skip_home_scan",
+        ("listing",),
+        "src/roles/sequencer/administration/index_builder.cpp",
+        "continue_source({source.partition_id});",
+        "finish_source(source);",
+        schedule="growth",
+    ),
+    PlantedBug(
         "acknowledge_before_sync",
         ("saved",),
         "src/log/storage/wal.cpp",

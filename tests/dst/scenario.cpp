@@ -8,11 +8,13 @@
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "client/protocol/common_messages.hpp"
+#include "dst/account.hpp"
 #include "dst/availability_schedules.hpp"
 #include "dst/checkers.hpp"
 #include "dst/durability_schedules.hpp"
 #include "dst/fault_injector.hpp"
 #include "dst/forced_recovery.hpp"
+#include "dst/growth_schedule.hpp"
 #include "dst/identity_schedules.hpp"
 #include "dst/stale_map_schedule.hpp"
 #include "dst/teacher.hpp"
@@ -47,6 +49,7 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"failed_addition", add_failing_sequencer, ScheduleKind::kAvailability, 2},
     {"stale_map", serve_with_stale_maps, ScheduleKind::kAvailability, 3},
     {"client_outage", isolate_clients_beyond_expiry, ScheduleKind::kAvailability, 2},
+    {"growth", add_sequencers_with_slow_links, ScheduleKind::kAvailability, 3},
 });
 
 /// Returns null for a run with only random faults.
@@ -157,8 +160,14 @@ class Scenario {
     return true;
   }
 
+  void add_account() {
+    // The name selects the home partition.
+    accounts_.emplace_back(harness_, admin_, fmt::format("owner-{:x}", random_.draw()));
+  }
+
   void run_faults() {
     FaultInjector injector(harness_);
+    add_account();
     const Duration wake_delay = random_.draw_duration(0s, 3s);
     for (Participant& participant : harness_.participants) {
       // The change of engine version then happens during faults.
@@ -175,6 +184,7 @@ class Scenario {
         injector.advance();
       }
       teacher_.advance();
+      std::ranges::for_each(accounts_, &Account::advance);
     };
     if ((schedule_ == nullptr || run_schedule()) && run_random_faults(injector)) {
       for (Participant& participant : harness_.participants) {
@@ -191,6 +201,7 @@ class Scenario {
   bool run_schedule() {
     harness_.run_for(random_.draw_duration(0s, 2s));
     if (schedule_->kind == ScheduleKind::kDataLoss) {
+      accounts_.front().expect_data_loss();
       // All that the teacher has stored then reaches every member, and must survive.
       teacher_.set_sending(false);
       harness_.run_until([&] { return !teacher_.has_pending_requests(); }, kProgressTimeout);
@@ -211,6 +222,10 @@ class Scenario {
       return false;
     }
     teacher_.set_sending(true);
+    if (schedule_->kind == ScheduleKind::kDataLoss) {
+      accounts_.front().check_final_list();
+      add_account();
+    }
     return true;
   }
 
@@ -219,6 +234,7 @@ class Scenario {
     harness_.run_for(injector.draw_run_duration());
     injects_faults_ = false;
     teacher_.set_sending(false);
+    accounts_.back().set_sending(false);
     injector.heal();
     if (!harness_.wait_for_recovery("after random faults")) {
       return false;
@@ -261,6 +277,7 @@ class Scenario {
     }
     if (harness_.violations.empty()) {
       teacher_.check_resources(histories);
+      std::ranges::for_each(accounts_, &Account::check_final_list);
       if (const auto violation = harness_.disk_damage.check_repairs()) {
         harness_.violations.push_back(*violation);
       }
@@ -277,6 +294,7 @@ class Scenario {
   Random& random_ = harness_.random;
   AdminClient admin_{harness_, "admin"};
   Teacher teacher_{harness_, admin_};
+  std::deque<Account> accounts_;
   bool injects_faults_ = false;
 };
 

@@ -23,6 +23,8 @@ ClusterShape draw_cluster_shape(Random& random, bool needs_small_segments) {
   shape.resources.router_options.viewer_capacity = draw_choice(random, {0, 0, 0, 4});
   shape.router_loop_count = draw_choice(random, {0, 0, 2});
 
+  shape.resources.owner_quotas = {.arena_count_max = 3, .running_count_max = 1};
+
   LogOptions& log = shape.resources.log_options;
   log.segment_bytes = draw_choice(random, {16, 64}) << 10;
   log.wal_bytes_target = log.segment_bytes * draw_choice(random, {4, 32});

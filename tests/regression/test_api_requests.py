@@ -102,8 +102,9 @@ class QuotaTest(AccessTest):
         )
         await reader.readuntil(b"\r\n\r\n")
         await self.call(owner, "GET", "/v1/arenas")
+        await self.create_arena(owner)
         body = {"name": "a", "scene": {}}
-        self.assertEqual(await self.get_error(owner, "POST", "/v1/arenas", body), "unavailable")
+        self.assertEqual(await self.get_error(owner, "POST", "/v1/arenas", body), "limit_exceeded")
 
     async def test_quotas_hold_across_gateways(self):
         async def post_concurrently(owner, targets, body):

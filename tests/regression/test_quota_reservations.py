@@ -1,14 +1,13 @@
-"""Open bugs of quotas. An exception in asyncSetUp() is not an expected failure."""
+"""A request in progress on one gateway lets no other gateway exceed the owner's quota."""
 
 import asyncio
-import unittest
 from urllib.parse import urlsplit
 
 from access_fixture import AccessTest
 from fixture import REPOSITORY, TIMEOUT_S, wait_until
 
 ARENA_COUNT_MAX = 200
-RESERVATION_LIFETIME_S = 30
+LONG_IMPORT_DURATION_S = 31
 
 
 class LastArenaTest(AccessTest):
@@ -29,7 +28,6 @@ class LastArenaTest(AccessTest):
         await self.reader.readuntil(b"\r\n\r\n")
         await self.call(self.owner, "GET", "/v1/arenas")
         self.upload_task = asyncio.create_task(self.send_body_slowly())
-        self.assertEqual(await self.send_creation(), 503)
 
     async def send_creation(self):
         """Returns the status of gateway 1."""
@@ -58,27 +56,16 @@ class LastArenaTest(AccessTest):
 
 
 class LongImportQuotaTest(LastArenaTest):
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_quota_holds_during_a_long_import(self):
         await self.begin_import()
-        await asyncio.sleep(RESERVATION_LIFETIME_S + 1)
-        self.arena_count = await self.create_arena_and_finish_import()
-
-    @unittest.expectedFailure
-    def test_quota_holds_during_a_long_import(self):
-        self.assertLessEqual(self.arena_count, ARENA_COUNT_MAX)
+        await asyncio.sleep(LONG_IMPORT_DURATION_S)
+        self.assertEqual(await self.create_arena_and_finish_import(), ARENA_COUNT_MAX)
 
 
 class ElectionQuotaTest(LastArenaTest):
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_quota_holds_across_an_election(self):
         await self.begin_import()
-        # Every partition elects a leader, including the one that holds the reservations.
         self.cluster.kill_nodes(self.cluster.sequencers)
         self.cluster.start_nodes(self.cluster.sequencers)
         await self.wait_for_redundancy()
-        self.arena_count = await self.create_arena_and_finish_import()
-
-    @unittest.expectedFailure
-    def test_quota_holds_across_an_election(self):
-        self.assertLessEqual(self.arena_count, ARENA_COUNT_MAX)
+        self.assertEqual(await self.create_arena_and_finish_import(), ARENA_COUNT_MAX)

@@ -1,7 +1,5 @@
 """A repetition of a creation, fork or import returns the arena of the first request."""
 
-import unittest
-
 from backup_fixture import BackupClusterTest
 from fixture import wait_until
 
@@ -53,6 +51,12 @@ class ForkKeyTest(BackupClusterTest):
         target = f"/v1/arenas/{arena_id}/fork"
         return (await self.call(self.admin, "POST", target, {"idempotency_key": "fork"}))["id"]
 
+    async def check_fork_conflicts(self, arena_id, fork_id):
+        target = f"/v1/arenas/{arena_id}/fork"
+        status, body = await self.request(self.admin, "POST", target, {"idempotency_key": "fork"})
+        self.assertEqual(status, 409, body)
+        self.assertIn(f"created arena_id={fork_id}", body["error"]["message"])
+
     async def delete_and_restore(self, arena_id):
         """Returns the arena's new id."""
         previous_ids = set(await self.list_arena_ids())
@@ -92,8 +96,8 @@ class ChangedArenaIdTest(ForkKeyTest):
         arena_id, other_id = await self.create_arenas(2)
         self.assertNotEqual(await self.fork_arena(arena_id), await self.fork_arena(other_id))
 
-    async def test_reused_experiment_id_and_tick_have_their_own_forks(self):
-        async def fork_new_history(source_id, name, tick):
+    async def test_reused_experiment_id_and_tick_do_not_return_the_earlier_forks(self):
+        async def fork_new_history(source_id, name, tick, expected_status):
             arena = f"/v1/arenas/{source_id}"
 
             async def has_verified_tick():
@@ -104,30 +108,28 @@ class ChangedArenaIdTest(ForkKeyTest):
             await self.call(self.admin, "POST", f"{arena}/experiments", {"name": name})
             body = {"idempotency_key": "fork", "tick": tick}
             targets = f"{arena}/fork", f"{arena}/experiments/1/fork"
-            return {(await self.call(self.admin, "POST", target, body))["id"] for target in targets}
+            responses = [await self.request(self.admin, "POST", target, body) for target in targets]
+            self.assertEqual({status for status, _ in responses}, {expected_status})
+            return {fork.get("id") for _, fork in responses}
 
         (arena_id,) = await self.create_arenas(1)
         await self.check_command("backup", self.backup_directory)
         tick = (await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}"))["tick"] + 1
-        fork_ids = await fork_new_history(arena_id, "old lesson", tick)
+        fork_ids = await fork_new_history(arena_id, "old lesson", tick, 201)
         await self.call(self.admin, "DELETE", f"/v1/arenas/{arena_id}?delete_experiments=true")
         await self.check_command("restore", self.backup_directory, "--arena", arena_id)
         (copy_id,) = set(await self.list_arena_ids()) - fork_ids
-        self.assertEqual(await fork_new_history(copy_id, "new lesson", tick) & fork_ids, set())
+        await fork_new_history(copy_id, "new lesson", tick, 409)
 
 
 class ChangedForkSourceTest(ForkKeyTest):
-    """A known issue: a fork's key includes the id of its source."""
-
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_fork_is_not_repeated_after_a_restore_changed_the_id_of_its_source(self):
         (arena_id,) = await self.create_arenas(1)
-        self.fork_id = await self.fork_arena(arena_id)
-        self.repeated_id = await self.fork_arena(await self.delete_and_restore(arena_id))
-
-    @unittest.expectedFailure
-    def test_fork_is_found_after_a_restore_changed_the_id_of_its_source(self):
-        self.assertEqual(self.repeated_id, self.fork_id)
+        fork_id = await self.fork_arena(arena_id)
+        for _ in range(2):
+            arena_id = await self.delete_and_restore(arena_id)
+            await self.check_fork_conflicts(arena_id, fork_id)
+        self.assertEqual(set(await self.list_arena_ids()), {arena_id, fork_id})
 
 
 class RestoredCopiesTest(ForkKeyTest):
@@ -156,7 +158,9 @@ class RestoredCopiesTest(ForkKeyTest):
         await self.check_command("restore", copy_directory, "--merge")
         (copy_id,) = set(await self.list_arena_ids()) - {arena_id, fork_id}
         self.assertEqual(await self.fork_arena(arena_id), fork_id)
+        await self.check_fork_conflicts(copy_id, fork_id)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{fork_id}")
         copy_fork_id = await self.fork_arena(copy_id)
-        self.assertNotEqual(copy_fork_id, fork_id)
+        self.assertNotIn(await self.fork_arena(arena_id), (fork_id, copy_fork_id))
         await self.call(self.admin, "DELETE", f"/v1/arenas/{arena_id}")
         self.assertEqual(await self.fork_arena(copy_id), copy_fork_id)

@@ -84,7 +84,8 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
       std::make_unique<Gateway>(environment_, network_, cluster_, std::move(*authority),
                                 GatewayOptions{.listen_address = config.client.listen_address,
                                                .uses_tls = uses_tls,
-                                               .static_files = std::move(resources.static_files)});
+                                               .static_files = std::move(resources.static_files),
+                                               .quotas = resources.owner_quotas});
   return gateway_->listen();
 }
 

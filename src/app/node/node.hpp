@@ -36,6 +36,7 @@ struct NodeResources {
   ControllerOptions controller_options;
   SequencerOptions sequencer_options;
   RouterOptions router_options;
+  OwnerQuotas owner_quotas;
 };
 
 [[nodiscard]] PeerSecurity get_peer_security(const NodeConfig& config);

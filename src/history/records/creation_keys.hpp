@@ -20,9 +20,9 @@ namespace tickarena {
   return fmt::format("origin-{:016x}", hash_bytes(idempotency_key));
 }
 
-/// Returns whether the arena was created or forked with an idempotency key of the client.
-[[nodiscard]] inline bool has_client_key(std::string_view idempotency_key) {
-  return get_original_creation_key(idempotency_key).starts_with("request-");
+/// Returns pb::OwnerEntry::key_hash.
+[[nodiscard]] inline uint64_t hash_creation_key(std::string_view idempotency_key) {
+  return hash_bytes(get_original_creation_key(idempotency_key));
 }
 
 }  // namespace tickarena

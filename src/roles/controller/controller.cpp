@@ -80,7 +80,6 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   drained_ids_.clear();
   revocations_.clear();
   keys_ = {};
-  initial_partition_count_ = 0;
   partitions_.clear();
   history_id_ = kNoHistory;
 }
@@ -146,7 +145,6 @@ void Controller::save_snapshot(SnapshotCallback callback) {
   }
   write_revocations(revocations_, *snapshot.mutable_revocations());
   keys_.write_snapshot(snapshot);
-  snapshot.set_initial_partition_count(initial_partition_count_);
   callback(snapshot.SerializeAsString());
 }
 
@@ -155,7 +153,6 @@ Result<void> Controller::load_snapshot(ByteView snapshot) {
   drained_ids_.clear();
   revocations_.clear();
   keys_ = {};
-  initial_partition_count_ = 0;
   partitions_.clear();
   return apply_update(snapshot);
 }
@@ -188,9 +185,6 @@ Result<void> Controller::apply_update(ByteView bytes) {
   }
   keys_.apply_update(update);
   merge_revocations(update.revocations(), revocations_);
-  if (update.has_initial_partition_count()) {
-    initial_partition_count_ = update.initial_partition_count();
-  }
   for (const uint32_t node_id : update.removed_node_ids()) {
     nodes_.erase(NodeId{node_id});
     drained_ids_.erase(NodeId{node_id});
@@ -333,11 +327,6 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
     leadership_->requested_partition_count = report.requested_partition_count();
     schedule_update();
   }
-  if (report.has_initial_partition_count_max()) {
-    leadership_->initial_partition_count_max =
-        std::min(leadership_->initial_partition_count_max, report.initial_partition_count_max());
-    schedule_update();
-  }
   if (!report.members().empty() && !partitions_.empty() &&
       partitions_.rbegin()->second.phase() == pb::PARTITION_PHASE_PENDING) {
     schedule_update();
@@ -442,7 +431,6 @@ void Controller::propose_changes(Instant now) {
   leadership_->key_planner.add_changes(make_map(), now, update);
   add_next_request(update);
   leadership_->tracker.add_phase_changes(partitions_, update);
-  add_initial_partition_count(update);
   // A member that has not reported yet may lead, or have a better log.
   if (update.partitions().empty() && is_collection_complete(now)) {
     leadership_->recovery.add_plans(partitions_, leadership_->tracker, environment_.get_wall_time(),
@@ -453,20 +441,6 @@ void Controller::propose_changes(Instant now) {
   }
   if (update.ByteSizeLong() > 0) {
     propose_update(update);
-  }
-}
-
-void Controller::add_initial_partition_count(pb::ControllerUpdate& update) const {
-  if (leadership_->initial_partition_count_max < initial_partition_count_) {
-    update.set_initial_partition_count(leadership_->initial_partition_count_max);
-  }
-  const size_t created_count =
-      std::ranges::count_if(update.partitions(), [this](const pb::PartitionEntry& partition) {
-        return partition.phase() == pb::PARTITION_PHASE_ESTABLISHED &&
-               partitions_.at({partition.partition_id()}).phase() == pb::PARTITION_PHASE_PENDING;
-      });
-  if (created_count > 0 && created_count == partitions_.size()) {
-    update.set_initial_partition_count(created_count);
   }
 }
 
@@ -605,7 +579,6 @@ pb::ClusterMap Controller::make_map() const {
   }
   write_revocations(revocations_, *map.mutable_revocations());
   *map.mutable_keys() = keys_.get_registry().serialize();
-  map.set_initial_partition_count(initial_partition_count_);
   return map;
 }
 

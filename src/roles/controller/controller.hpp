@@ -76,7 +76,6 @@ class Controller final : private StateMachineProvider,
     /// True after a forced recovery, until the linked nodes have reported what they retain.
     bool is_collecting = false;
     uint32_t requested_partition_count = 0;
-    uint32_t initial_partition_count_max = UINT32_MAX;
     /// By then every live node has reported.
     Instant reports_complete_time{};
     /// Reported descriptions that differ from the replicated ones.
@@ -119,8 +118,6 @@ class Controller final : private StateMachineProvider,
   [[nodiscard]] bool is_collection_complete(Instant now) const;
   void propose_changes(Instant now);
   void propose_history();
-  /// Call once `update` has the phase changes.
-  void add_initial_partition_count(pb::ControllerUpdate& update) const;
   void add_planned_partitions(Instant now, pb::ControllerUpdate& update);
   void propose_update(pb::ControllerUpdate& update);
   [[nodiscard]] PlannerInput make_planner_input(Instant now);
@@ -137,8 +134,6 @@ class Controller final : private StateMachineProvider,
   /// The time of each revocation, by subject.
   std::map<std::string, int64_t> revocations_;
   KeyStore keys_;
-  /// See pb::ClusterMap.
-  uint32_t initial_partition_count_ = 0;
   PartitionEntries partitions_;
   ClusterHistoryId history_id_;
   std::optional<Leadership> leadership_;

@@ -89,8 +89,8 @@ class Gateway::Implementation final : private HttpHandler {
         authority_(std::move(authority)),
         options_(std::move(options)),
         server_(environment, make_server_options(environment), *this),
-        api_(environment, network, cluster, authority_,
-             get_file_share(environment, kHttpFileShare)),
+        api_(environment, network, cluster, authority_, get_file_share(environment, kHttpFileShare),
+             options_.quotas),
         sockets_(environment, network, cluster, authority_,
                  get_file_share(environment, kWebSocketFileShare)) {}
 

@@ -5,6 +5,7 @@
 
 #include "cluster/auth/token.hpp"
 #include "cluster/cluster_client.hpp"
+#include "roles/gateway/api/owner_quotas.hpp"
 #include "roles/gateway/static_files.hpp"
 
 namespace tickarena {
@@ -14,6 +15,7 @@ struct GatewayOptions {
   std::string listen_address;
   bool uses_tls = false;
   StaticFiles static_files;
+  OwnerQuotas quotas = {};
 };
 
 /// The stateless entry point of clients: the HTTP API (docs/http-api.md), the web app and the

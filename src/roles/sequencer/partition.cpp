@@ -218,7 +218,7 @@ void Partition::maintain_blobs() {
     node_.log_host.request_snapshot(partition_id_);
   }
   if (leader_ != nullptr) {
-    leader_->get_archiver().sweep_arenas();
+    leader_->run_maintenance();
   }
 }
 

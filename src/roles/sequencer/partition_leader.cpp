@@ -26,7 +26,7 @@ PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Te
                                  const SuspensionTimes& suspension_times,
                                  const SaveAgeTracker& save_ages)
     : context_{node, partition_id, term, state, blobs, suspension_times},
-      arena_service_(context_, live_arenas_, archiver_, save_ages),
+      arena_service_(context_, live_arenas_, archiver_, save_ages, index_builder_),
       deadline_(node.environment.get_time()),
       load_measured_at_(deadline_) {
   for (const auto& [arena_id, arena] : state.get_arenas()) {
@@ -324,6 +324,13 @@ void PartitionLeader::handle_disconnection(NodeId node_id, CloseReason reason) {
   for (auto& [arena_id, arena] : live_arenas_) {
     arena.handle_disconnection(node_id, reason);
   }
+}
+
+void PartitionLeader::run_maintenance() {
+  archiver_.sweep_arenas();
+  index_builder_.advance();
+  directory_sweeper_.fence_old_tickets();
+  directory_sweeper_.resolve_next_page();
 }
 
 pb::PartitionLoad PartitionLeader::measure_load(Instant now) {

@@ -7,6 +7,7 @@
 #include "proto/cluster.pb.h"
 #include "roles/sequencer/administration/arena_archiver.hpp"
 #include "roles/sequencer/administration/arena_service.hpp"
+#include "roles/sequencer/administration/directory_sweeper.hpp"
 #include "roles/sequencer/leadership/leader_context.hpp"
 #include "roles/sequencer/leadership/live_arena.hpp"
 #include "roles/sequencer/leadership/replica_feed.hpp"
@@ -39,10 +40,12 @@ class PartitionLeader final : public StateObserver {
   /// Sends a complete assignment update to each connected simulator that lacks one.
   void synchronize_simulators();
   void handle_disconnection(NodeId node_id, CloseReason reason);
+  /// Continues archival and the upkeep of the owner directory. Call it periodically.
+  void run_maintenance();
 
   [[nodiscard]] LiveArena* find_live_arena(ArenaId arena_id);
   [[nodiscard]] ArenaService& get_arena_service() { return arena_service_; }
-  [[nodiscard]] ArenaArchiver& get_archiver() { return archiver_; }
+  [[nodiscard]] IndexBuilder& get_index_builder() { return index_builder_; }
   [[nodiscard]] RosterService& get_roster_service() { return arena_service_.get_roster_service(); }
   [[nodiscard]] LogGeneration get_generation() const { return context_.get_generation(); }
   [[nodiscard]] Term get_term() const { return context_.term; }
@@ -56,6 +59,9 @@ class PartitionLeader final : public StateObserver {
   void on_experiment_changed(const Result<pb::Experiment>& experiment) override;
   void on_access_changed(ArenaId arena_id, const pb::AccessChange& change,
                          const Result<pb::AccessChangeResult>& result) override;
+  void on_directory_changed(const Result<pb::DirectoryChangeResult>& result) override {
+    arena_service_.finish_directory_change(result);
+  }
   void on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                          const Result<ParticipantId>& participant_id) override;
   void on_replicas_changed(const pb::ArenaRecord& arena, const pb::ControlRecord& record,
@@ -94,6 +100,8 @@ class PartitionLeader final : public StateObserver {
   boost::unordered_flat_map<uint64_t, LiveArena*> live_arena_index_;
   ReplicaFeed feed_{context_};
   ArenaArchiver archiver_{context_, live_arenas_};
+  IndexBuilder index_builder_{context_, context_.node.requester};
+  DirectorySweeper directory_sweeper_{context_, context_.node.requester, context_.node.directory};
   ArenaService arena_service_;
   /// The `watched_at_ns` of the watches that wait for a majority or for their arena to be loaded.
   std::multimap<std::pair<NodeId, ArenaId>, int64_t> deferred_watches_;

@@ -102,13 +102,20 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
   void on_map_changed() override {
     node_.simulators.update(node_.environment.get_time());
-    visit_leaders([](PartitionLeader& leader) { leader.synchronize_simulators(); });
+    visit_leaders([](PartitionLeader& leader) {
+      leader.synchronize_simulators();
+      leader.get_index_builder().advance();
+    });
   }
 
   void add_load(pb::NodeReport& report) override {
     visit_leaders([&](PartitionLeader& leader) {
       pb::PartitionLoad& load = *report.add_partition_loads();
       load = leader.measure_load(node_.environment.get_time());
+      if (leader.get_index_builder().is_rebuilding() && report.load().problem().empty()) {
+        report.mutable_load()->set_problem(
+            make_incomplete_index_error({load.partition_id()}).value().message);
+      }
       Partition& partition = partitions_.at({load.partition_id()});
       *load.mutable_lost_blobs() =
           describe_lost_blobs(partition.get_state(), partition.get_blobs());
@@ -275,7 +282,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
       handle_member_request(gateway_id, request);
       return;
     }
-    const ArenaResponder responder(node_.network, gateway_id, request.request_id());
+    const ArenaResponder responder(node_.network, gateway_id, request);
     // Another attempt may replace a pending partition. Only an outdated map leads a request to one.
     if (PartitionLeader* leader = find_leader(partition_id);
         leader != nullptr && !node_.log_host.get_status(partition_id).value().is_pending) {

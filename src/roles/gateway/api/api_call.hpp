@@ -24,8 +24,6 @@ struct ApiCall {
   bool has_item = false;
   HttpRequest request;
   Responder respond;
-  /// An error if the caller may own no further arena. A repeated request still gets its arena.
-  Result<void> quota_result;
 };
 
 using CallPointer = std::shared_ptr<ApiCall>;

@@ -1,118 +1,135 @@
 #include "roles/gateway/api/arena_creator.hpp"
 
-#include "base/hash.hpp"
+#include "base/coverage.hpp"
 #include "cluster/sequencer_load.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
 namespace {
 
-/// Only its own partition knows an idempotency key, so every gateway must choose the same one.
-/// Returns each partition that was that choice as the cluster grew from `initial_count` partitions.
-/// The last is the present one.
-std::vector<PartitionId> list_partitions_by_key(const pb::ClusterMap& map, std::string_view key,
-                                                uint32_t initial_count) {
-  std::vector<PartitionId> partition_ids;
-  uint64_t hash_max = 0;
-  for (const pb::PartitionEntry& partition : map.partitions()) {
-    if (const uint64_t hash = hash_bytes(key, partition.partition_id()); hash >= hash_max) {
-      hash_max = hash;
-      if (partition.partition_id() <= initial_count) {
-        partition_ids.clear();
-      }
-      partition_ids.push_back({partition.partition_id()});
-    }
-  }
-  return partition_ids;
-}
+/// The lookup is repeated if a concurrent request has reserved the key since.
+constexpr int kKeyLookupCountMax = 4;
 
 }  // namespace
 
-uint32_t compute_partition_count_max(const pb::ClusterMap& map, std::string_view key,
-                                     PartitionId partition_id) {
-  const std::vector<PartitionId> partition_ids = list_partitions_by_key(map, key, 0);
-  const auto position = std::ranges::find(partition_ids, partition_id);
-  return partition_ids.end() - position > 1 ? position[1].value - 1 : UINT32_MAX;
+void ArenaCreator::submit_creation(const CallPointer& call, pb::CreateArenaRequest request) {
+  const bool has_client_key = !request.idempotency_key().empty();
+  if (!has_client_key) {
+    request.set_idempotency_key(generate_identifier(environment_));
+  }
+  request.set_owner(call->claims.subject);
+  request.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
+  const auto creation =
+      std::make_shared<Creation>(Creation{call->claims, request.idempotency_key()});
+  *creation->request.mutable_create() = std::move(request);
+  creation->callback = [call](const Result<pb::ArenaDescription>& arena) {
+    call->respond(arena.map(std::bind_front(api::make_arena_response, 201)));
+  };
+  has_client_key ? look_up_key(creation) : issue_ticket(creation);
 }
 
-Result<PartitionId> ArenaCreator::select_partition() {
-  const std::optional<PartitionId> partition_id =
-      partition_selector_.select_partition(cluster_.get_map(), [this](PartitionId id) {
-        return cluster_.find_leader(id) && check_sequencer_capacity(cluster_, id);
+void ArenaCreator::begin_import(const TokenClaims& caller, const pb::ArenaRecord& record,
+                                ResultCallback<pb::ArenaDescription> callback) {
+  pb::ArenaRequest request;
+  request.mutable_restore()->set_record(record.SerializeAsString());
+  look_up_key(std::make_shared<Creation>(Creation{caller, record.properties().idempotency_key(),
+                                                  std::move(request), std::move(callback)}));
+}
+
+void ArenaCreator::look_up_key(const CreationPointer& creation) {
+  if (++creation->lookup_count > kKeyLookupCountMax) {
+    creation->callback(make_error(ErrorCode::kUnavailable,
+                                  "other requests with this idempotency_key are in progress"));
+    return;
+  }
+  pb::OwnerQuery query;
+  query.set_owner(creation->caller.subject);
+  query.add_key_hashes(hash_creation_key(creation->idempotency_key));
+  directory_.find_arenas(
+      query, {.awaits_release = true}, [=, this](const Result<pb::ArenaReport>& report) {
+        if (!report) {
+          creation->callback(tl::unexpected(report.error()));
+          return;
+        }
+        // A restore adds a prefix to the key, so an unfinished arena with this key is an import.
+        const auto arena =
+            std::ranges::find_if(report->arenas(), [&](const pb::ArenaDescription& found) {
+              return found.next_blob_name().empty() ||
+                     found.idempotency_key() == creation->idempotency_key;
+            });
+        const auto ticket = std::ranges::find_if(report->open_tickets(), &pb::Ticket::is_creation);
+        if (arena != report->arenas().end()) {
+          creation->callback(*arena);
+        } else if (!report->arenas().empty()) {
+          creation->callback(make_error(ErrorCode::kConflict,
+                                        "this request created arena_id={}, whose restore is "
+                                        "unfinished; finish it, or delete the arena",
+                                        report->arenas(0).arena_id()));
+        } else if (ticket != report->open_tickets().end()) {
+          record_coverage("directory.creation_continued");
+          create_arena(creation, *ticket);
+        } else {
+          issue_ticket(creation);
+        }
       });
+}
+
+Result<PartitionId> ArenaCreator::select_partition(const TokenClaims& caller) {
+  const pb::ClusterMap& map = cluster_.get_map();
+  // An admin's listing asks all partitions in any case.
+  const PartitionId home_id =
+      caller.role == Role::kAdmin
+          ? PartitionId{}
+          : get_home_partition(get_owner_slot(caller.subject), map.partitions_size());
+  const std::optional<PartitionId> partition_id = partition_selector_.select_partition(
+      map,
+      [this](PartitionId id) {
+        return cluster_.find_leader(id) && check_sequencer_capacity(cluster_, id);
+      },
+      home_id);
   if (!partition_id) {
     return make_no_partition_error();
   }
+  TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, *partition_id));
   return *partition_id;
 }
 
-Result<void> ArenaCreator::submit_creation(const CallPointer& call,
-                                           pb::CreateArenaRequest creation) {
-  if (creation.idempotency_key().empty()) {
-    creation.set_idempotency_key(generate_identifier(environment_));
-    return select_partition().and_then([&](PartitionId partition_id) {
-      return send_creation(call, partition_id, std::move(creation));
-    });
-  }
-  const std::string key = creation.idempotency_key();
-  const uint32_t partition_count = cluster_.get_map().partitions_size();
-  const std::vector<PartitionId> partition_ids = list_partitions_by_key(cluster_.get_map(), key, 0);
-  find_arena(call, key, [=, this, creation = std::move(creation)](const auto& found) mutable {
-    if (!found) {
-      call->respond(tl::unexpected(found.error()));
-    } else if (*found) {
-      call->respond(api::make_arena_response(201, **found));
-    } else if (const Result<void> sent =
-                   send_creation(call, partition_ids.back(), std::move(creation), partition_count);
-               !sent) {
-      call->respond(tl::unexpected(sent.error()));
-    }
-  });
-  return {};
-}
-
-void ArenaCreator::find_arena(const CallPointer& call, const std::string& key,
-                              CreationCallback callback) {
-  const pb::ClusterMap& map = cluster_.get_map();
-  CreationQuery query{call->claims.subject, key,
-                      list_partitions_by_key(map, key, map.initial_partition_count()),
-                      static_cast<uint32_t>(map.partitions_size())};
-  if (query.partition_ids.empty()) {
-    callback(make_no_partition_error());
+void ArenaCreator::issue_ticket(const CreationPointer& creation) {
+  const Result<PartitionId> partition_id = select_partition(creation->caller);
+  if (!partition_id) {
+    creation->callback(tl::unexpected(partition_id.error()));
     return;
   }
-  find_created_arena(requester_, std::move(query), std::move(callback));
+  directory_.issue_ticket(
+      *partition_id, {}, creation->caller.subject, [=, this](const Result<pb::Ticket>& ticket) {
+        ticket ? reserve_id(creation, *ticket) : creation->callback(tl::unexpected(ticket.error()));
+      });
 }
 
-void ArenaCreator::check_repeated_fork(const CallPointer& call, const std::string& key,
-                                       Task on_new_key) {
-  find_arena(call, key, [call, on_new_key = std::move(on_new_key)](const auto& found) {
-    if (!found) {
-      call->respond(tl::unexpected(found.error()));
-    } else if (*found) {
-      call->respond(api::make_arena_response(201, **found));
-    } else {
-      on_new_key();
+void ArenaCreator::reserve_id(const CreationPointer& creation, const pb::Ticket& ticket) {
+  pb::OwnerReservation reservation;
+  reservation.mutable_entry()->set_owner(creation->caller.subject);
+  reservation.mutable_entry()->set_key_hash(hash_creation_key(creation->idempotency_key));
+  reservation.mutable_entry()->set_arena_id(ticket.arena_id());
+  reservation.set_requires_unused_key(true);
+  reservation.set_entry_count_max(creation->caller.role == Role::kAdmin ? 0
+                                                                        : quotas_.arena_count_max);
+  directory_.reserve_entry(reservation, [=, this](const Result<bool>& is_reserved) {
+    if (is_reserved.value_or(false)) {
+      create_arena(creation, ticket);
+      return;
     }
+    directory_.fence_ticket(ticket);
+    is_reserved ? look_up_key(creation) : creation->callback(tl::unexpected(is_reserved.error()));
   });
 }
 
-Result<void> ArenaCreator::send_creation(const CallPointer& call, PartitionId partition_id,
-                                         pb::CreateArenaRequest creation,
-                                         uint32_t partition_count) {
-  TICKARENA_RETURN_IF_ERROR(call->quota_result);
-  TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, partition_id));
-  creation.set_owner(call->claims.subject);
-  creation.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
-  pb::ArenaRequest request;
-  request.set_partition_count(partition_count);
-  *request.mutable_create() = std::move(creation);
-  requester_.send_request(
-      partition_id, std::move(request), [call](const Result<pb::ArenaResponse>& response) {
-        call->respond(response.map(
-            [](const auto& created) { return api::make_arena_response(201, created.arena()); }));
+void ArenaCreator::create_arena(const CreationPointer& creation, const pb::Ticket& ticket) {
+  directory_.use_ticket(
+      ticket, std::move(creation->request), [creation](const Result<pb::ArenaResponse>& response) {
+        creation->callback(
+            response.map([](const pb::ArenaResponse& created) { return created.arena(); }));
       });
-  return {};
 }
 
 }  // namespace tickarena

@@ -44,6 +44,16 @@ class ArenaListMerger {
   std::optional<Error> error_;
 };
 
+HttpResponse make_page_response(const pb::ListArenasRequest& list, const pb::ArenaReport& report) {
+  std::vector<pb::ArenaDescription> arenas;
+  std::ranges::copy_if(report.arenas(), std::back_inserter(arenas), [&](const auto& arena) {
+    return arena.arena_id() > list.after_arena_id() && arena.next_blob_name().empty();
+  });
+  const bool has_more = arenas.size() > list.arena_count_max();
+  arenas.resize(std::min<size_t>(arenas.size(), list.arena_count_max()));
+  return api::make_list_response(arenas, has_more);
+}
+
 }  // namespace
 
 Result<void> ArenaEndpoints::create_arena(const CallPointer& call) {
@@ -64,12 +74,8 @@ Result<void> ArenaEndpoints::create_arena(const CallPointer& call) {
         *creation = api::parse_create_request(body);
       },
       [this, call, creation] {
-        const Result<void> result = creation->and_then([&](pb::CreateArenaRequest& parsed) {
-          return creator_.submit_creation(call, std::move(parsed));
-        });
-        if (!result) {
-          call->respond(tl::unexpected(result.error()));
-        }
+        *creation ? creator_.submit_creation(call, std::move(**creation))
+                  : call->respond(tl::unexpected(creation->error()));
       });
   return {};
 }
@@ -83,22 +89,52 @@ Result<void> ArenaEndpoints::list_arenas(const CallPointer& call) {
   }
   const Result<uint64_t> after = api::parse_query_integer(call->request, "after", 0, INT64_MAX);
   TICKARENA_RETURN_IF_ERROR(after);
-  const auto& partitions = cluster_.get_map().partitions();
-  if (partitions.empty()) {
-    return make_no_partition_error();
-  }
-  pb::ArenaRequest request;
-  request.mutable_list()->set_after_arena_id(*after);
-  request.mutable_list()->set_arena_count_max(*limit);
-  if (call->claims.role != Role::kAdmin) {
-    request.mutable_list()->set_owner(call->claims.subject);
-  }
-  const auto merger = std::make_shared<ArenaListMerger>(partitions.size(), *limit, call->respond);
-  for (const pb::PartitionEntry& partition : partitions) {
-    requester_.send_request(PartitionId{partition.partition_id()}, request,
-                            [merger](const auto& response) { merger->add_page(response); });
+  pb::ListArenasRequest list;
+  list.set_after_arena_id(*after);
+  list.set_arena_count_max(*limit);
+  if (call->claims.role == Role::kAdmin) {
+    enumerate_arenas(call, list);
+  } else {
+    list.set_owner(call->claims.subject);
+    list_owned_arenas(call, list);
   }
   return {};
+}
+
+void ArenaEndpoints::list_owned_arenas(const CallPointer& call, const pb::ListArenasRequest& list) {
+  pb::OwnerQuery query;
+  query.set_owner(list.owner());
+  directory_.query_entries(query, [=, this](const Result<pb::OwnerEntryList>& entries) {
+    if (!entries) {
+      call->respond(tl::unexpected(entries.error()));
+    } else if (entries->has_more()) {
+      // Only an admin's subject has this many arenas.
+      enumerate_arenas(call, list);
+    } else {
+      directory_.resolve_entries(*entries, {}, [=](const Result<pb::ArenaReport>& report) {
+        call->respond(report.map(std::bind_front(make_page_response, list)));
+      });
+    }
+  });
+}
+
+void ArenaEndpoints::enumerate_arenas(const CallPointer& call, const pb::ListArenasRequest& list) {
+  // An outdated map would omit partitions.
+  controller_.confirm_map([=, this](const Result<void>& confirmed) {
+    const auto& partitions = cluster_.get_map().partitions();
+    if (!confirmed || partitions.empty()) {
+      call->respond(confirmed ? make_no_partition_error() : tl::unexpected(confirmed.error()));
+      return;
+    }
+    pb::ArenaRequest request;
+    *request.mutable_list() = list;
+    const auto merger =
+        std::make_shared<ArenaListMerger>(partitions.size(), list.arena_count_max(), call->respond);
+    for (const pb::PartitionEntry& partition : partitions) {
+      requester_.send_request(PartitionId{partition.partition_id()}, request,
+                              [merger](const auto& response) { merger->add_page(response); });
+    }
+  });
 }
 
 Result<void> ArenaEndpoints::inspect_arena(const CallPointer& call) {
@@ -112,19 +148,39 @@ Result<void> ArenaEndpoints::change_settings(const CallPointer& call) {
   pb::AccessChange change;
   change.set_keeps_running(*keeps_running);
   const pb::ArenaRequest request = make_access_request(environment_, *call, std::move(change));
-  const auto submit_change = [this, call, request] {
-    requester_.send_request(get_partition_id(call->arena_id), request,
-                            [call](const Result<pb::ArenaResponse>& response) {
-                              call->respond(response ? HttpResponse{.status = 204}
-                                                     : make_error_response(response.error()));
-                            });
+  const auto respond = [call](const Result<pb::ArenaResponse>& response) {
+    call->respond(response ? HttpResponse{.status = 204} : make_error_response(response.error()));
   };
-  if (*keeps_running && !call->arena.keeps_running() && call->claims.role != Role::kAdmin) {
-    running_quota_.check_quota(call, submit_change);
-  } else {
-    submit_change();
+  const PartitionId partition_id = get_partition_id(call->arena_id);
+  // The request has no effect if the setting has changed since `call->arena` was read.
+  if (!*keeps_running || call->arena.keeps_running()) {
+    requester_.send_request(partition_id, request, respond);
+    return {};
   }
+  directory_.issue_ticket(partition_id, call->arena_id, call->arena.owner(),
+                          [=, this](const Result<pb::Ticket>& ticket) {
+                            ticket ? start_running(call, *ticket, request, respond)
+                                   : respond(tl::unexpected(ticket.error()));
+                          });
   return {};
+}
+
+void ArenaEndpoints::start_running(const CallPointer& call, const pb::Ticket& ticket,
+                                   const pb::ArenaRequest& request,
+                                   const ArenaRequester::Callback& callback) {
+  pb::OwnerReservation reservation;
+  *reservation.mutable_entry() = make_owner_entry(call->arena);
+  reservation.mutable_entry()->set_keeps_running(true);
+  reservation.set_entry_count_max(call->claims.role == Role::kAdmin ? 0
+                                                                    : quotas_.running_count_max);
+  directory_.reserve_entry(reservation, [=, this](const Result<bool>& is_reserved) {
+    if (is_reserved) {
+      directory_.use_ticket(ticket, request, callback);
+    } else {
+      directory_.fence_ticket(ticket);
+      callback(tl::unexpected(is_reserved.error()));
+    }
+  });
 }
 
 Result<void> ArenaEndpoints::delete_arena(const CallPointer& call) {
@@ -134,6 +190,14 @@ Result<void> ArenaEndpoints::delete_arena(const CallPointer& call) {
   pb::ArenaRequest request;
   request.mutable_deletion()->set_arena_id(call->arena_id.value);
   request.mutable_deletion()->set_deletes_experiments(*deletes_experiments);
+  pb::OwnerQuery query;
+  query.set_owner(call->arena.owner());
+  query.add_key_hashes(hash_creation_key(call->arena.idempotency_key()));
+  call->respond = [this, query, respond = std::move(call->respond)](Result<HttpResponse> response) {
+    // Releases the arena's entry. The deletion does not depend on the owner's home.
+    directory_.find_arenas(query, {}, [](const Result<pb::ArenaReport>& /*report*/) {});
+    respond(std::move(response));
+  };
   submit_deletion(requester_, call, std::move(request));
   return {};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/gateway/api/arena_creator.hpp"
+#include "roles/gateway/api/controller_requester.hpp"
 
 namespace tickarena {
 
@@ -8,8 +9,15 @@ namespace tickarena {
 class ArenaEndpoints {
  public:
   ArenaEndpoints(Environment& environment, ClusterClient& cluster, ArenaRequester& requester,
-                 ArenaCreator& creator)
-      : environment_(environment), cluster_(cluster), requester_(requester), creator_(creator) {}
+                 DirectoryClient& directory, ControllerRequester& controller, ArenaCreator& creator,
+                 OwnerQuotas quotas)
+      : environment_(environment),
+        cluster_(cluster),
+        requester_(requester),
+        directory_(directory),
+        controller_(controller),
+        creator_(creator),
+        quotas_(quotas) {}
 
   Result<void> create_arena(const CallPointer& call);
   Result<void> list_arenas(const CallPointer& call);
@@ -18,17 +26,21 @@ class ArenaEndpoints {
   Result<void> delete_arena(const CallPointer& call);
 
  private:
+  /// Lists from the index of the owner's home partition.
+  void list_owned_arenas(const CallPointer& call, const pb::ListArenasRequest& list);
+  /// Lists from all partitions.
+  void enumerate_arenas(const CallPointer& call, const pb::ListArenasRequest& list);
+  /// Sends `request`, which sets keeps_running, once the owner's home has counted the arena.
+  void start_running(const CallPointer& call, const pb::Ticket& ticket,
+                     const pb::ArenaRequest& request, const ArenaRequester::Callback& callback);
+
   Environment& environment_;
   ClusterClient& cluster_;
   ArenaRequester& requester_;
+  DirectoryClient& directory_;
+  ControllerRequester& controller_;
   ArenaCreator& creator_;
-  ArenaQuota running_quota_{
-      environment_,
-      cluster_,
-      requester_,
-      {.arena_count_max = 3,
-       .is_counted = &pb::ArenaDescription::keeps_running,
-       .error_suffix = "arenas that keep running; turn that off for another one first"}};
+  OwnerQuotas quotas_;
   size_t creation_count_ = 0;
 };
 

@@ -5,11 +5,9 @@
 #include "base/limits.hpp"
 #include "history/experiment/restore_validation.hpp"
 #include "history/records/blob_names.hpp"
-#include "history/records/creation_keys.hpp"
 #include "history/records/serial_numbers.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
-#include "roles/gateway/api/arena_creator.hpp"
 #include "roles/gateway/jobs/background_task.hpp"
 
 namespace tickarena {
@@ -17,11 +15,6 @@ namespace {
 
 /// A further id replaces the oldest.
 constexpr int kFormerArenaIdCountMax = 16;
-
-struct RestoredRecord {
-  pb::ArenaRequest request;
-  std::string creation_key;
-};
 
 /// Reads the id from the key of make_restore_key(), because a merge may have cleared arena_id.
 void add_former_arena_id(pb::ArenaProperties& properties) {
@@ -71,11 +64,6 @@ void BackupEndpoints::add_load(pb::NodeReport& report) {
     requested_partition_count_ = 0;
   }
   report.set_requested_partition_count(requested_partition_count_);
-  if (initial_partition_count_max_ < cluster_.get_map().initial_partition_count()) {
-    report.set_initial_partition_count_max(initial_partition_count_max_);
-  } else {
-    initial_partition_count_max_ = UINT32_MAX;
-  }
 }
 
 void BackupEndpoints::submit_backup_request(const CallPointer& call, PartitionId partition_id,
@@ -89,14 +77,34 @@ void BackupEndpoints::submit_backup_request(const CallPointer& call, PartitionId
         partition_id, fmt::format("partition_id={} has no arenas", partition_id), call->respond);
     return;
   }
+  const auto respond = [call](Result<pb::ArenaResponse> response) {
+    call->respond(response.map([](pb::ArenaResponse& answer) {
+      Bytes body = answer.has_data()   ? std::move(*answer.mutable_data())
+                   : answer.has_list() ? answer.list().SerializeAsString()
+                                       : answer.arena().SerializeAsString();
+      return api::make_binary_response("application/octet-stream", std::move(body));
+    }));
+  };
+  if (!request->has_restore()) {
+    requester_.send_request(partition_id, std::move(*request), respond);
+    return;
+  }
+  // The arena appears with its last blob, so its entry precedes it.
   requester_.send_request(
-      partition_id, std::move(*request), [call](Result<pb::ArenaResponse> response) {
-        call->respond(response.map([](pb::ArenaResponse& answer) {
-          Bytes body = answer.has_data()   ? std::move(*answer.mutable_data())
-                       : answer.has_list() ? answer.list().SerializeAsString()
-                                           : answer.arena().SerializeAsString();
-          return api::make_binary_response("application/octet-stream", std::move(body));
-        }));
+      partition_id, std::move(*request),
+      [this, respond](const Result<pb::ArenaResponse>& response) {
+        if (!response) {
+          respond(response);
+          return;
+        }
+        pb::OwnerReservation reservation;
+        *reservation.mutable_entry() = make_owner_entry(response->arena());
+        directory_.reserve_entry(reservation, [=](const Result<bool>& is_reserved) {
+          respond(is_reserved ? response
+                              : make_error(ErrorCode::kTimeout,
+                                           "the record is stored but not indexed; repeat it: {}",
+                                           is_reserved.error().message));
+        });
       });
 }
 
@@ -158,35 +166,17 @@ Result<void> BackupEndpoints::reserve_ids(const CallPointer& call) {
 Result<void> BackupEndpoints::restore_record(const CallPointer& call) {
   const Result<PartitionId> partition_id = parse_partition_id(call->request);
   TICKARENA_RETURN_IF_ERROR(partition_id);
-  run_in_background<RestoredRecord>(
+  run_in_background<pb::ArenaRequest>(
       environment_,
-      [body = std::move(call->request.body),
-       unix_s = environment_.get_wall_time().time_since_epoch().count()] {
-        return parse_restored_record(body).map([&](pb::ArenaRecord arena) {
-          arena.set_used_at_unix_s(unix_s);
+      [body = std::move(call->request.body)] {
+        return parse_restored_record(body).map([](pb::ArenaRecord arena) {
           add_former_arena_id(*arena.mutable_properties());
           pb::ArenaRequest request;
           request.mutable_restore()->set_record(arena.SerializeAsString());
-          return RestoredRecord{std::move(request),
-                                get_original_creation_key(arena.properties().idempotency_key())};
+          return request;
         });
       },
-      [this, call, partition_id = *partition_id](Result<RestoredRecord> record) {
-        // The backup's cluster may have had fewer partitions when the key selected this one.
-        const uint32_t count_max = record && has_client_key(record->creation_key)
-                                       ? compute_partition_count_max(
-                                             cluster_.get_map(), record->creation_key, partition_id)
-                                       : UINT32_MAX;
-        if (count_max < cluster_.get_map().initial_partition_count()) {
-          initial_partition_count_max_ = std::min(initial_partition_count_max_, count_max);
-          call->respond(make_error(ErrorCode::kUnavailable,
-                                   "the controller has not recorded the start of the restore yet"));
-          return;
-        }
-        submit_backup_request(call, partition_id, record.map([](RestoredRecord& parsed) {
-          return std::move(parsed.request);
-        }));
-      });
+      std::bind_front(&BackupEndpoints::submit_backup_request, this, call, *partition_id));
   return {};
 }
 

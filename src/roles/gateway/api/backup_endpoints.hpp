@@ -1,15 +1,16 @@
 #pragma once
 
+#include "cluster/directory/directory_client.hpp"
 #include "roles/gateway/api/api_call.hpp"
-#include "roles/gateway/jobs/arena_requester.hpp"
 
 namespace tickarena {
 
 /// Serves `tickarena backup` and `tickarena restore`.
 class BackupEndpoints final : private ClusterObserver {
  public:
-  BackupEndpoints(Environment& environment, ClusterClient& cluster, ArenaRequester& requester)
-      : environment_(environment), cluster_(cluster), requester_(requester) {
+  BackupEndpoints(Environment& environment, ClusterClient& cluster, ArenaRequester& requester,
+                  DirectoryClient& directory)
+      : environment_(environment), cluster_(cluster), requester_(requester), directory_(directory) {
     cluster_.add_observer(*this);
   }
 
@@ -29,10 +30,9 @@ class BackupEndpoints final : private ClusterObserver {
   Environment& environment_;
   ClusterClient& cluster_;
   ArenaRequester& requester_;
+  DirectoryClient& directory_;
   /// Reported to the controller until the map has this many partitions.
   uint32_t requested_partition_count_ = 0;
-  /// Reported to the controller until the map's initial_partition_count is at most this.
-  uint32_t initial_partition_count_max_ = UINT32_MAX;
 };
 
 }  // namespace tickarena

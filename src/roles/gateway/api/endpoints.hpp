@@ -16,18 +16,19 @@ namespace tickarena {
 /// The endpoint classes of one HttpApi, and the services that several of them use.
 struct Endpoints {
   Endpoints(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-            const TokenAuthority& authority)
+            const TokenAuthority& authority, OwnerQuotas quotas)
       : requester(environment, network, cluster),
+        directory(cluster, requester),
         controller(environment, cluster),
-        creator(environment, cluster, requester),
+        creator(environment, cluster, directory, quotas),
         replays(environment, requester),
         verification_waiter(environment, requester),
-        arenas(environment, cluster, requester, creator),
+        arenas(environment, cluster, requester, directory, controller, creator, quotas),
         access(environment, cluster, authority, requester, replays, verification_waiter),
         join(environment, cluster, authority),
-        experiments(environment, requester, creator, replays, verification_waiter),
-        imports(environment, cluster, requester),
-        backups(environment, cluster, requester),
+        experiments(environment, requester, directory, creator, replays, verification_waiter),
+        imports(environment, cluster, requester, creator),
+        backups(environment, cluster, requester, directory),
         tokens(environment, cluster, authority, access, controller),
         nodes(cluster, controller) {}
 
@@ -38,6 +39,7 @@ struct Endpoints {
   }
 
   ArenaRequester requester;
+  DirectoryClient directory;
   ControllerRequester controller;
   ArenaCreator creator;
   ReplayJobs replays;

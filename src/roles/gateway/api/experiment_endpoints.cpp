@@ -68,9 +68,18 @@ bool is_repeated_save(const pb::Experiment& requested, const pb::Experiment& sav
 
 /// Identifies the arena or experiment. A restored copy reuses the ticks and experiment ids that
 /// follow its backup, so only its arena id distinguishes it from its original.
-uint64_t hash_fork_source(const ApiCall& call) {
-  return hash_bytes(fmt::format("{} {} {}", call.arena_id, call.item_id,
+uint64_t hash_fork_source(const ApiCall& call, ArenaId source_id) {
+  return hash_bytes(fmt::format("{} {} {}", source_id, call.item_id,
                                 get_original_creation_key(call.arena.idempotency_key())));
+}
+
+/// Accepts any tick, and returns the key that the call has if its arena's id is `source_id`.
+Result<api::ForkRequest> parse_open_fork_request(const ApiCall& call, ArenaId source_id) {
+  pb::ExperimentHeader endless_header = make_header(call.arena);
+  endless_header.set_first_tick(1);
+  endless_header.set_verified_tick(kOpenEnd);
+  return api::parse_fork_request(call.request.body, endless_header,
+                                 hash_fork_source(call, source_id));
 }
 
 }  // namespace
@@ -160,22 +169,25 @@ void ExperimentEndpoints::submit_experiment(const CallPointer& call, bool has_ex
     request.mutable_save_experiment()->set_arena_id(call->arena_id.value);
     *request.mutable_save_experiment()->mutable_experiment() = experiment;
     request.mutable_save_experiment()->set_start_frame(std::move(*start_frame));
-    requester_.send_request(
-        get_partition_id(call->arena_id), std::move(request),
-        [this, call, experiment](const Result<pb::ArenaResponse>& response) {
-          if (response) {
-            call->respond(api::make_experiment_response(201, call->arena, response->experiment()));
-          } else if (response.error().code == ErrorCode::kConflict &&
-                     !experiment.has_explicit_end()) {
-            // Another copy of this request may have been saved meanwhile, with another last tick.
-            pb::Experiment requested = experiment;
-            requested.set_last_tick(kOpenEnd);
-            check_repeated_save(call, requested, [call, error = response.error()] {
-              call->respond(tl::unexpected(error));
-            });
-          } else {
-            call->respond(tl::unexpected(response.error()));
-          }
+    const auto respond = [this, call, experiment](const Result<pb::ArenaResponse>& response) {
+      if (response) {
+        call->respond(api::make_experiment_response(201, call->arena, response->experiment()));
+      } else if (response.error().code == ErrorCode::kConflict && !experiment.has_explicit_end()) {
+        // Another copy of this request may have been saved meanwhile, with another last tick.
+        pb::Experiment requested = experiment;
+        requested.set_last_tick(kOpenEnd);
+        check_repeated_save(call, requested, [call, error = response.error()] {
+          call->respond(tl::unexpected(error));
+        });
+      } else {
+        call->respond(tl::unexpected(response.error()));
+      }
+    };
+    directory_.issue_ticket(
+        get_partition_id(call->arena_id), call->arena_id, call->arena.owner(),
+        [this, respond, request = std::move(request)](const Result<pb::Ticket>& ticket) {
+          ticket ? directory_.use_ticket(*ticket, request, respond)
+                 : respond(tl::unexpected(ticket.error()));
         });
   };
   if (experiment->first_tick() == 1) {
@@ -294,53 +306,70 @@ Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
   const auto fork = [this, call] {
     find_range(call, std::bind_front(&ExperimentEndpoints::submit_fork, this, call));
   };
-  pb::ExperimentHeader endless_header = make_header(call->arena);
-  endless_header.set_verified_tick(kOpenEnd);
-  const Result<api::ForkRequest> requested =
-      api::parse_fork_request(call->request.body, endless_header, hash_fork_source(*call));
+  const Result<api::ForkRequest> requested = parse_open_fork_request(*call, call->arena_id);
   const Tick tick = requested && !call->has_item ? requested->tick : Tick{};
   const auto wait_and_fork = [=, this] {
     wait_for_verification(call, tick.value == kOpenEnd ? get_current_tick(call->arena) : tick,
                           fork);
   };
   // A repetition must not depend on the simulators.
-  if (requested && !requested->idempotency_key.empty() &&
-      tick.value > call->arena.verified_tick()) {
-    creator_.check_repeated_fork(call, requested->idempotency_key, wait_and_fork);
+  if (requested && !requested->idempotency_key.empty()) {
+    check_repeated_fork(call, wait_and_fork);
   } else {
     wait_and_fork();
   }
   return {};
 }
 
+void ExperimentEndpoints::check_repeated_fork(const CallPointer& call, const Task& on_new) {
+  pb::OwnerQuery query;
+  query.set_owner(call->claims.subject);
+  const auto add_key_hash = [&](uint64_t source_id) {
+    query.add_key_hashes(
+        hash_creation_key(parse_open_fork_request(*call, {source_id}).value().idempotency_key));
+  };
+  add_key_hash(call->arena_id.value);
+  std::ranges::for_each(call->arena.former_arena_ids(), add_key_hash);
+  directory_.find_arenas(query, {}, [=](const Result<pb::ArenaReport>& report) {
+    if (!report) {
+      call->respond(tl::unexpected(report.error()));
+      return;
+    }
+    const auto fork =
+        std::ranges::find_if(report->arenas(), [&](const pb::ArenaDescription& arena) {
+          return hash_creation_key(arena.idempotency_key()) == query.key_hashes(0);
+        });
+    if (fork == report->arenas().end() && !report->arenas().empty()) {
+      call->respond(make_error(ErrorCode::kConflict,
+                               "this request created arena_id={} before a restore gave its source "
+                               "arena_id={}, which may "
+                               "have other ticks; use that fork, or send another idempotency_key",
+                               report->arenas(0).arena_id(), call->arena_id));
+    } else if (fork != report->arenas().end() && fork->next_blob_name().empty()) {
+      call->respond(api::make_arena_response(201, *fork));
+    } else {
+      on_new();
+    }
+  });
+}
+
 void ExperimentEndpoints::submit_fork(const CallPointer& call, const pb::ExperimentHeader& header) {
   const Result<api::ForkRequest> fork =
-      api::parse_fork_request(call->request.body, header, hash_fork_source(*call));
-  if (!fork) {
-    call->respond(tl::unexpected(fork.error()));
-    return;
-  }
-  if (!fork->idempotency_key.empty()) {
-    creator_.check_repeated_fork(call, fork->idempotency_key,
-                                 [=, this] { create_fork(call, *fork); });
-  } else if (call->quota_result) {
-    create_fork(call, *fork);
-  } else {
-    call->respond(tl::unexpected(call->quota_result.error()));
-  }
+      api::parse_fork_request(call->request.body, header, hash_fork_source(*call, call->arena_id));
+  fork ? create_fork(call, *fork) : call->respond(tl::unexpected(fork.error()));
 }
 
 void ExperimentEndpoints::create_fork(const CallPointer& call, const api::ForkRequest& request) {
   replays_.compute_checkpoint(
       call->claims, {call->arena_id, call->item_id}, request.tick,
       /*compresses=*/false, [this, call, request](Result<Bytes> checkpoint) {
-        const Result<void> result = checkpoint.and_then([&](Bytes& scene) {
+        const Result<void> result = checkpoint.map([&](Bytes& scene) {
           pb::CreateArenaRequest creation;
           creation.set_name(request.name);
           creation.set_idempotency_key(request.idempotency_key);
           creation.set_scene(std::move(scene));
           creation.set_engine_version(world::read_engine_version(creation.scene()));
-          return creator_.submit_creation(call, std::move(creation));
+          creator_.submit_creation(call, std::move(creation));
         });
         if (!result) {
           call->respond(tl::unexpected(result.error()));

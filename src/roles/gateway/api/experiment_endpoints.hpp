@@ -11,10 +11,12 @@ namespace tickarena {
 /// Serves experiments, histories, files and forks.
 class ExperimentEndpoints {
  public:
-  ExperimentEndpoints(Environment& environment, ArenaRequester& requester, ArenaCreator& creator,
-                      ReplayJobs& replays, VerificationWaiter& verification_waiter)
+  ExperimentEndpoints(Environment& environment, ArenaRequester& requester,
+                      DirectoryClient& directory, ArenaCreator& creator, ReplayJobs& replays,
+                      VerificationWaiter& verification_waiter)
       : environment_(environment),
         requester_(requester),
+        directory_(directory),
         creator_(creator),
         replays_(replays),
         verification_waiter_(verification_waiter) {}
@@ -37,6 +39,8 @@ class ExperimentEndpoints {
                            const Task& on_new);
   void submit_experiment(const CallPointer& call, bool has_explicit_end);
   void send_file(const CallPointer& call);
+  /// Responds with the fork that the call repeats, or with an error, or else calls `on_new`.
+  void check_repeated_fork(const CallPointer& call, const Task& on_new);
   void submit_fork(const CallPointer& call, const pb::ExperimentHeader& header);
   void create_fork(const CallPointer& call, const api::ForkRequest& request);
   /// Responds with the error, or calls `on_found`, after reading the experiment that the path
@@ -49,6 +53,7 @@ class ExperimentEndpoints {
 
   Environment& environment_;
   ArenaRequester& requester_;
+  DirectoryClient& directory_;
   ArenaCreator& creator_;
   ReplayJobs& replays_;
   VerificationWaiter& verification_waiter_;

@@ -68,11 +68,11 @@ HttpResponse make_refusal(const HttpRequest& request, const Error& error) {
 }  // namespace
 
 HttpApi::HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-                 const TokenAuthority& authority, size_t connection_count_max)
+                 const TokenAuthority& authority, size_t connection_count_max, OwnerQuotas quotas)
     : environment_(environment),
       cluster_(cluster),
       authority_(authority),
-      endpoints_(environment, network, cluster, authority),
+      endpoints_(environment, network, cluster, authority, quotas),
       request_limiter_(
           {.resource_name = "requests",
            .capacity = connection_count_max,
@@ -220,20 +220,13 @@ void HttpApi::load_arena(const std::shared_ptr<Call>& call) {
 }
 
 void HttpApi::run_endpoint(const std::shared_ptr<Call>& call) {
-  const auto run = [this, call] {
-    // A gateway that was cut off has learned of revocations while it waited for a leader.
-    const Result<void> result =
-        authority_.get_revocations()->check_credential(make_credential(call->claims)).and_then([&] {
-          return call->route->endpoint(endpoints_, call);
-        });
-    if (!result) {
-      call->respond(tl::unexpected(result.error()));
-    }
-  };
-  if (call->route->effect == ApiRoute::Effect::kAddsArena && call->claims.role != Role::kAdmin) {
-    endpoints_.creator.check_arena_quota(call, run);
-  } else {
-    run();
+  // A gateway that was cut off has learned of revocations while it waited for a leader.
+  const Result<void> result =
+      authority_.get_revocations()->check_credential(make_credential(call->claims)).and_then([&] {
+        return call->route->endpoint(endpoints_, call);
+      });
+  if (!result) {
+    call->respond(tl::unexpected(result.error()));
   }
 }
 

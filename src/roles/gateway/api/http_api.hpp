@@ -11,7 +11,7 @@ namespace tickarena {
 class HttpApi {
  public:
   HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-          const TokenAuthority& authority, size_t connection_count_max);
+          const TokenAuthority& authority, size_t connection_count_max, OwnerQuotas quotas);
 
   /// Authorizes `request` from its header, so that only a permitted caller can upload a scene.
   [[nodiscard]] Result<BodyPolicy> admit_body(const HttpRequest& request,

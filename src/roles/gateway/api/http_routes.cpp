@@ -26,19 +26,6 @@ Result<void> call_member(Endpoints& endpoints, const CallPointer& call) {
   return (get_owner(endpoints, kMember).*kMember)(call);
 }
 
-/// For an endpoint whose answer an outdated cluster map would make incomplete.
-template <auto kMember>
-Result<void> call_with_confirmed_map(Endpoints& endpoints, const CallPointer& call) {
-  endpoints.controller.confirm_map([&endpoints, call](const Result<void>& confirmed) {
-    if (const Result<void> result =
-            confirmed.and_then([&] { return call_member<kMember>(endpoints, call); });
-        !result) {
-      call->respond(tl::unexpected(result.error()));
-    }
-  });
-  return {};
-}
-
 }  // namespace
 
 std::span<const ApiRoute> get_api_routes() {
@@ -46,10 +33,9 @@ std::span<const ApiRoute> get_api_routes() {
   using enum ApiRoute::Scope;
   using enum ApiRoute::Effect;
   static constexpr auto kRoutes = std::to_array<ApiRoute>({
-      {"POST", "/v1/arenas", kTeacher, kAccount, call_member<&ArenaEndpoints::create_arena>,
-       kAddsArena, kSceneBodyBytesMax},
-      {"GET", "/v1/arenas", kTeacher, kAccount,
-       call_with_confirmed_map<&ArenaEndpoints::list_arenas>},
+      {"POST", "/v1/arenas", kTeacher, kAccount, call_member<&ArenaEndpoints::create_arena>, kNone,
+       kSceneBodyBytesMax},
+      {"GET", "/v1/arenas", kTeacher, kAccount, call_member<&ArenaEndpoints::list_arenas>},
       {"GET", "/v1/arenas/{id}", kTeacher, kArena, call_member<&ArenaEndpoints::inspect_arena>},
       {"DELETE", "/v1/arenas/{id}", kTeacher, kOwnedArena,
        call_member<&ArenaEndpoints::delete_arena>},
@@ -87,13 +73,13 @@ std::span<const ApiRoute> get_api_routes() {
       {"GET", "/v1/arenas/{id}/experiments/{experiment_id}/file", kSpectator, kArena,
        call_member<&ExperimentEndpoints::export_file>},
       {"POST", "/v1/arenas/{id}/experiments/{experiment_id}/fork", kTeacher, kOwnedArena,
-       call_member<&ExperimentEndpoints::fork_arena>, kAddsArena},
+       call_member<&ExperimentEndpoints::fork_arena>},
       {"GET", "/v1/arenas/{id}/file", kTeacher, kArena,
        call_member<&ExperimentEndpoints::export_file>},
       {"POST", "/v1/arenas/{id}/fork", kTeacher, kOwnedArena,
-       call_member<&ExperimentEndpoints::fork_arena>, kAddsArena},
+       call_member<&ExperimentEndpoints::fork_arena>},
       {"POST", "/v1/experiments", kTeacher, kAccount,
-       call_member<&ImportEndpoint::import_experiment>, kAddsArena, kExperimentFileBytesMax,
+       call_member<&ImportEndpoint::import_experiment>, kNone, kExperimentFileBytesMax,
        /*is_body_streamed=*/true},
       {"GET", "/v1/backup/arenas", kAdmin, kAccount,
        call_member<&BackupEndpoints::list_stored_arenas>},

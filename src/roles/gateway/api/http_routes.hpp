@@ -23,7 +23,7 @@ struct ApiRoute {
   };
 
   /// Selects the quota that the request counts against.
-  enum class Effect { kNone, kAddsArena, kAddsParticipant };
+  enum class Effect { kNone, kAddsParticipant };
 
   std::string_view method;
   /// Placeholders are integers: `{id}` is the arena id, and any other one is ApiCall::item_id.

@@ -62,9 +62,14 @@ Result<void> ImportEndpoint::import_experiment(const CallPointer& call) {
   const auto response = std::make_shared<ProgressResponse>(call);
   ImportJob::Request request{.owner = call->claims.subject,
                              .read_file = call->request.read_body,
-                             .lease = std::move(*lease),
-                             .validate_name = api::validate_name,
-                             .quota_result = call->quota_result};
+                             .lease = std::move(*lease)};
+  request.create_arena = [this, caller = call->claims](
+                             const pb::ArenaRecord& record,
+                             const ResultCallback<pb::ArenaDescription>& callback) {
+    const Result<void> validation = api::validate_name(record.properties().name());
+    validation ? creator_.begin_import(caller, record, callback)
+               : callback(tl::unexpected(validation.error()));
+  };
   request.on_progress = [response, sends_progress = *sends_progress](double fraction) {
     if (sends_progress) {
       response->send_progress(fraction);
@@ -74,7 +79,7 @@ Result<void> ImportEndpoint::import_experiment(const CallPointer& call) {
     response->send_result(arena ? api::make_experiment_response(201, *arena, experiment)
                                 : make_error_response(api::blame_request(arena.error())));
   };
-  std::make_shared<ImportJob>(environment_, cluster_, requester_, std::move(request))->start();
+  std::make_shared<ImportJob>(environment_, requester_, std::move(request))->start();
   return {};
 }
 

@@ -1,16 +1,17 @@
 #pragma once
 
 #include "cluster/auth/usage_limiter.hpp"
-#include "roles/gateway/api/api_call.hpp"
-#include "roles/gateway/jobs/arena_requester.hpp"
+#include "cluster/directory/arena_requester.hpp"
+#include "roles/gateway/api/arena_creator.hpp"
 
 namespace tickarena {
 
 /// Imports experiment files, and reports the progress to clients that ask for it.
 class ImportEndpoint {
  public:
-  ImportEndpoint(Environment& environment, const ClusterClient& cluster, ArenaRequester& requester)
-      : environment_(environment), cluster_(cluster), requester_(requester) {}
+  ImportEndpoint(Environment& environment, const ClusterClient& cluster, ArenaRequester& requester,
+                 ArenaCreator& creator)
+      : environment_(environment), cluster_(cluster), requester_(requester), creator_(creator) {}
 
   Result<void> import_experiment(const CallPointer& call);
 
@@ -18,6 +19,7 @@ class ImportEndpoint {
   Environment& environment_;
   const ClusterClient& cluster_;
   ArenaRequester& requester_;
+  ArenaCreator& creator_;
   UsageLimiter limiter_{{.resource_name = "imports", .capacity = 8, .teacher_max = 2}};
 };
 

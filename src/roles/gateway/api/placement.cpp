@@ -16,6 +16,9 @@ constexpr Duration kJoinCountHalfLife = 2s;
 /// Relative costs for a partition.
 constexpr double kLiveArenaCost = 10;
 constexpr double kCommandPerSecondCost = 0.1;
+/// These lower the cost of the owner's home, since an arena there adds no partition to a listing.
+constexpr double kHomeCostFactor = 0.8;
+constexpr double kHomeCostOffset = 3 * kLiveArenaCost;
 
 enum class RouterHealth { kAvailable, kOverloaded, kDraining, kDown };
 
@@ -128,7 +131,8 @@ uint64_t RouterSelector::record_join(ArenaId arena_id, Instant now) {
 }
 
 std::optional<PartitionId> PartitionSelector::select_partition(
-    const pb::ClusterMap& map, const std::function<bool(PartitionId)>& has_leader) {
+    const pb::ClusterMap& map, const std::function<bool(PartitionId)>& has_leader,
+    PartitionId home_id) {
   if (std::exchange(map_sequence_, map.sequence()) != map.sequence()) {
     creation_counts_.clear();
   }
@@ -140,7 +144,9 @@ std::optional<PartitionId> PartitionSelector::select_partition(
     const double cost = load.arena_count() + kLiveArenaCost * load.live_arena_count() +
                         kCommandPerSecondCost * load.commands_per_s() +
                         creation_counts_[partition_id] + random_.draw_fraction();
-    candidates.emplace_back(!has_leader(partition_id), cost, partition_id);
+    candidates.emplace_back(
+        !has_leader(partition_id),
+        partition_id == home_id ? kHomeCostFactor * cost - kHomeCostOffset : cost, partition_id);
   }
   if (candidates.empty()) {
     return std::nullopt;

@@ -42,10 +42,11 @@ class PartitionSelector {
  public:
   explicit PartitionSelector(uint64_t seed) : random_(seed) {}
 
-  /// Prefers the partitions for which `has_leader` returns true. Returns nothing if `map` has no
-  /// partition.
+  /// Prefers the partitions for which `has_leader` returns true, and among those `home_id`, unless
+  /// its load is clearly higher. Returns nothing if `map` has no partition.
   [[nodiscard]] std::optional<PartitionId> select_partition(
-      const pb::ClusterMap& map, const std::function<bool(PartitionId)>& has_leader);
+      const pb::ClusterMap& map, const std::function<bool(PartitionId)>& has_leader,
+      PartitionId home_id = {});
 
  private:
   Random random_;

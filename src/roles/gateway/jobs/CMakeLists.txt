@@ -1,1 +1,1 @@
-tickarena_add_library(gateway_jobs tickarena::cluster tickarena::experiment)
+tickarena_add_library(gateway_jobs tickarena::directory tickarena::experiment)

@@ -4,13 +4,11 @@
 #include <memory>
 
 #include "base/environment.hpp"
+#include "base/result_callback.hpp"
 
 namespace tickarena {
 
 /// Called once.
-template <typename Value>
-using ResultCallback = std::function<void(Result<Value>)>;
-
 /// Runs `work` on a low-priority thread, then passes its result to `callback` on the event loop.
 template <typename Value>
 void run_in_background(Environment& environment, std::function<Result<Value>()> work,

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "cluster/directory/arena_requester.hpp"
 #include "proto/history.pb.h"
-#include "roles/gateway/jobs/arena_requester.hpp"
 #include "roles/gateway/jobs/background_task.hpp"
 
 namespace tickarena {

@@ -1,10 +1,6 @@
 #include "roles/gateway/jobs/import_job.hpp"
 
-#include <algorithm>
-
-#include "base/hash.hpp"
 #include "history/records/arena_blobs.hpp"
-#include "roles/gateway/jobs/creation_lookup.hpp"
 #include "simulation/replay/logged_ticks.hpp"
 
 namespace tickarena {
@@ -26,10 +22,8 @@ constexpr size_t kReadAheadStepBytes = size_t{1} << 20;
 
 }  // namespace
 
-ImportJob::ImportJob(Environment& environment, const ClusterClient& cluster,
-                     ArenaRequester& requester, Request request)
+ImportJob::ImportJob(Environment& environment, ArenaRequester& requester, Request request)
     : environment_(environment),
-      cluster_(cluster),
       requester_(requester),
       request_(std::move(request)),
       deadline_(environment.get_time() + kImportTimeout),
@@ -104,7 +98,11 @@ void ImportJob::advance() {
     pb::UploadBlobRequest& upload = *request.mutable_upload_blob() = *std::exchange(next_blob_, {});
     upload.set_arena_id(arena_->arena_id());
     upload.set_name(arena_->next_blob_name());
-    send_change(get_partition_id({arena_->arena_id()}), std::move(request));
+    requester_.send_request(
+        get_partition_id({arena_->arena_id()}), std::move(request),
+        [self = shared_from_this()](const Result<pb::ArenaResponse>& response) {
+          self->update_arena(response.map([](const auto& stored) { return stored.arena(); }));
+        });
   } else if (importer_.is_complete()) {
     check_stored_end();
   } else if (is_step_running_) {
@@ -121,56 +119,17 @@ void ImportJob::finish_step(const Result<void>& result) {
 }
 
 void ImportJob::find_or_create_arena() {
-  CreationQuery query{request_.owner, importer_.get_record().properties().idempotency_key()};
-  for (const pb::PartitionEntry& partition : cluster_.get_map().partitions()) {
-    query.partition_ids.push_back({partition.partition_id()});
-  }
-  if (query.partition_ids.empty()) {
-    finish(make_error(ErrorCode::kUnavailable, "the cluster has no partition yet"));
-    return;
-  }
-  // Only its own partition knows an idempotency key, so every gateway must choose the same one.
-  const PartitionId selected_id = std::ranges::max(query.partition_ids, {}, [&](PartitionId id) {
-    return hash_bytes(query.owner + query.idempotency_key, id.value);
-  });
-  const uint32_t partition_count = query.partition_count = query.partition_ids.size();
-  find_created_arena(
-      requester_, std::move(query), [=, this, self = shared_from_this()](const auto& found) {
-        if (found && !is_finished_ && (!*found || !(*found)->next_blob_name().empty())) {
-          create_arena(*found ? get_partition_id({(*found)->arena_id()}) : selected_id,
-                       partition_count);
-        } else {
-          finish_step(found.map([&](const auto& arena) { arena_ = arena; }));
-        }
-      });
-}
-
-void ImportJob::create_arena(PartitionId partition_id, uint32_t partition_count) {
   pb::ArenaRecord record = importer_.get_record();
   pb::ArenaProperties& properties = *record.mutable_properties();
-  if (const Result<void> validation =
-          request_.quota_result.and_then([&] { return request_.validate_name(properties.name()); });
-      !validation) {
-    finish(validation);
-    return;
-  }
   const int64_t unix_s = environment_.get_wall_time().time_since_epoch().count();
   properties.set_owner(request_.owner);
   properties.set_created_at_unix_s(unix_s);
   record.mutable_experiments(0)->set_created_at_unix_s(unix_s);
-  pb::ArenaRequest request;
-  request.set_partition_count(partition_count);
-  request.mutable_restore()->set_record(record.SerializeAsString());
-  send_change(partition_id, std::move(request));
+  request_.create_arena(record, std::bind_front(&ImportJob::update_arena, shared_from_this()));
 }
 
-void ImportJob::send_change(PartitionId partition_id, pb::ArenaRequest request) {
-  requester_.send_request(
-      partition_id, std::move(request),
-      [this, self = shared_from_this()](const Result<pb::ArenaResponse>& response) {
-        finish_step(
-            response.map([this](const pb::ArenaResponse& stored) { arena_ = stored.arena(); }));
-      });
+void ImportJob::update_arena(const Result<pb::ArenaDescription>& arena) {
+  finish_step(arena.map([this](const pb::ArenaDescription& stored) { arena_ = stored; }));
 }
 
 void ImportJob::check_stored_end() {

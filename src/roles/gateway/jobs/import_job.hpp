@@ -18,9 +18,9 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
     std::string owner;
     BodyReader read_file;
     UsageLease lease;
-    std::function<Result<void>(std::string name)> validate_name;
-    /// An error fails the job, unless it repeats an earlier import.
-    Result<void> quota_result;
+    /// Creates the arena for `record`, or finds that of an earlier import.
+    std::function<void(const pb::ArenaRecord& record, const ResultCallback<pb::ArenaDescription>&)>
+        create_arena;
     /// Called about once a second after the whole file has arrived, or the replay has throttled
     /// its upload.
     std::function<void(double fraction)> on_progress;
@@ -29,8 +29,7 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
         on_finished;
   };
 
-  ImportJob(Environment& environment, const ClusterClient& cluster, ArenaRequester& requester,
-            Request request);
+  ImportJob(Environment& environment, ArenaRequester& requester, Request request);
 
   /// The job keeps itself alive until it has finished.
   void start() { read_ahead(); }
@@ -40,17 +39,13 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
   /// Starts the next step, unless one is in progress or needs input.
   void advance();
   void finish_step(const Result<void>& result);
-  /// An earlier import may be in any partition, if partitions were added or it was restored.
   void find_or_create_arena();
-  /// Also resumes an unfinished import in `partition_id`.
-  void create_arena(PartitionId partition_id, uint32_t partition_count);
-  void send_change(PartitionId partition_id, pb::ArenaRequest request);
+  void update_arena(const Result<pb::ArenaDescription>& arena);
   /// An earlier import of a file with the same beginning may have stored another end.
   void check_stored_end();
   void finish(const Result<void>& result);
 
   Environment& environment_;
-  const ClusterClient& cluster_;
   ArenaRequester& requester_;
   Request request_;
   /// Belongs to a background thread during a step.

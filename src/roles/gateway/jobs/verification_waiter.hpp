@@ -3,7 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "roles/gateway/jobs/arena_requester.hpp"
+#include "cluster/directory/arena_requester.hpp"
 
 namespace tickarena {
 

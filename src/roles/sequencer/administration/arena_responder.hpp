@@ -10,7 +10,7 @@ namespace tickarena {
 /// The obligation to answer one ArenaRequest.
 class ArenaResponder {
  public:
-  ArenaResponder(PeerNetwork& network, NodeId gateway_id, uint64_t request_id);
+  ArenaResponder(PeerNetwork& network, NodeId gateway_id, const pb::ArenaRequest& request);
 
   /// Sends nothing if the gateway has restarted, because it then reuses request ids.
   void send(Result<pb::ArenaResponse> response) const;
@@ -24,6 +24,7 @@ class ArenaResponder {
   NodeId gateway_id_;
   std::optional<Incarnation> incarnation_;
   uint64_t request_id_;
+  Channel channel_;
 };
 
 }  // namespace tickarena

@@ -7,6 +7,7 @@
 #include "base/limits.hpp"
 #include "history/records/access_records.hpp"
 #include "log/consensus/configuration.hpp"
+#include "roles/sequencer/administration/home_scan.hpp"
 #include "roles/sequencer/state/lost_blobs.hpp"
 
 namespace tickarena {
@@ -18,9 +19,8 @@ constexpr size_t kIdempotencyKeyBytesMax = 128;
 constexpr uint32_t kListedArenaCountMax = 1000;
 /// Leaves the log room for ticks. Further requests are refused with kOverloaded.
 constexpr size_t kProposedBytesMax = size_t{8} << 20;
-/// Of one owner in one partition. No listing shows them, so the gateways' quota does not count
-/// them.
-constexpr size_t kUnfinishedImportCountMax = 8;
+/// Per partition. A further ticket is refused with kOverloaded.
+constexpr size_t kTicketCountMax = 16'384;
 
 Result<void> check_size(std::string_view parameter, ByteView value, size_t minimum,
                         size_t maximum) {
@@ -81,7 +81,7 @@ ArenaId get_arena_id(const pb::ArenaRequest& request) {
 /// Translates a request that changes the replicated state.
 Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::ControlRecord& record) {
   record.set_arena_id(get_arena_id(request).value);
-  record.set_creation_nonce(request.creation_nonce());
+  record.set_ticket_id(request.ticket_id());
   if (request.has_create()) {
     pb::ArenaCreation& creation = *record.mutable_creation();
     creation.mutable_properties()->set_history_id(node.environment.generate_random());
@@ -117,6 +117,14 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
     return check_size("name", save.experiment().name(), 1, kNameBytesMax);
   } else if (request.has_change_access()) {
     *record.mutable_access_change() = request.change_access().change();
+  } else if (request.has_directory_change()) {
+    pb::DirectoryChange& change = *record.mutable_directory_change() = request.directory_change();
+    const uint64_t random_bits = node.environment.generate_random();
+    if (change.has_issued_ticket()) {
+      change.mutable_issued_ticket()->set_ticket_id(random_bits | 1);
+    } else {
+      change.set_entry_version(static_cast<uint32_t>(random_bits));
+    }
   } else if (request.has_delete_experiment()) {
     record.set_deleted_experiment_id(request.delete_experiment().experiment_id());
   } else {
@@ -127,44 +135,20 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
   return {};
 }
 
-/// The restore of an imported arena has another key.
-bool has_import_key(const pb::ArenaProperties& properties) {
-  return properties.idempotency_key().starts_with("import-");
-}
-
-/// Fails if `record` starts a further import of an owner who has kUnfinishedImportCountMax.
-Result<void> check_import_quota(const PartitionState& state, const pb::ArenaRecord& record) {
-  const pb::ArenaProperties& properties = record.properties();
-  if (!has_import_key(properties) || state.get_table().find_creation(properties)) {
-    return {};
-  }
-  std::vector<ArenaId> arena_ids;
-  for (const auto& [arena_id, arena] : state.get_arenas()) {
-    if (arena.missing_blob_count() != 0 && arena.properties().is_imported() &&
-        arena.properties().owner() == properties.owner()) {
-      arena_ids.push_back(arena_id);
-    }
-  }
-  if (arena_ids.size() >= kUnfinishedImportCountMax) {
-    return make_error(
-        ErrorCode::kLimitExceeded,
-        "owner={} has the maximum of {} unfinished imports; repeat one, or delete one "
-        "of the arenas [{}]",
-        properties.owner(), kUnfinishedImportCountMax, fmt::join(arena_ids, ", "));
-  }
-  return {};
+/// True for a small change that frees space, or without which other partitions cannot serve.
+bool can_use_wal_reserve(const pb::ArenaRequest& request) {
+  const pb::DirectoryChange& change = request.directory_change();
+  return request.has_deletion() || change.has_home_fence() || change.has_completes_index();
 }
 
 /// Describes an archived arena, or an unfinished import or restore.
 Result<pb::ArenaResponse> inspect_unloaded_arena(const PartitionState& state, ArenaId arena_id) {
-  pb::ArenaResponse response;
-  if (const auto archived = state.get_catalog().find_arena(arena_id)) {
-    *response.mutable_arena() = archived->description();
-  } else if (state.get_arenas().contains(arena_id)) {
-    *response.mutable_arena() = summarize_arena(state.get_arenas().at(arena_id));
-  } else {
+  std::optional<pb::ArenaDescription> summary = state.get_table().find_summary(arena_id);
+  if (!summary) {
     return make_arena_not_found_error(arena_id);
   }
+  pb::ArenaResponse response;
+  *response.mutable_arena() = std::move(*summary);
   return response;
 }
 
@@ -175,11 +159,13 @@ tl::unexpected<Error> make_not_leader_error(PartitionId partition_id) {
                     partition_id);
 }
 
-ArenaResponder::ArenaResponder(PeerNetwork& network, NodeId gateway_id, uint64_t request_id)
+ArenaResponder::ArenaResponder(PeerNetwork& network, NodeId gateway_id,
+                               const pb::ArenaRequest& request)
     : network_(&network),
       gateway_id_(gateway_id),
       incarnation_(network.get_incarnation(gateway_id)),
-      request_id_(request_id) {}
+      request_id_(request.request_id()),
+      channel_(request.is_from_sequencer() ? Channel::kDirectory : Channel::kArena) {}
 
 void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
   if (!is_connected()) {
@@ -195,24 +181,21 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
   message.set_request_id(request_id_);
   const bool is_large = message.has_history() || message.has_data() || message.has_list() ||
                         message.has_experiment_list() || message.has_roster() ||
-                        message.has_link_list() || message.has_offline_students();
-  network_->send(gateway_id_, Channel::kArena, message, is_large ? Lane::kBulk : Lane::kLive);
+                        message.has_link_list() || message.has_offline_students() ||
+                        message.has_entry_list() || message.has_report();
+  network_->send(gateway_id_, channel_, message, is_large ? Lane::kBulk : Lane::kLive);
 }
 
 ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas,
-                           ArenaArchiver& archiver, const SaveAgeTracker& save_ages)
-    : context_(context), live_arenas_(live_arenas), archiver_(archiver), save_ages_(save_ages) {}
+                           ArenaArchiver& archiver, const SaveAgeTracker& save_ages,
+                           const IndexBuilder& index_builder)
+    : context_(context),
+      live_arenas_(live_arenas),
+      archiver_(archiver),
+      save_ages_(save_ages),
+      index_builder_(index_builder) {}
 
 void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
-  if (request.has_quota_reservation()) {
-    quota_reservations_.handle_request(request.quota_reservation(), responder,
-                                       context_.node.environment.get_time());
-    return;
-  }
-  if (const Result<void> checked = check_partition_count(request); !checked) {
-    responder.send(tl::unexpected(checked.error()));
-    return;
-  }
   if (const ArenaId arena_id = get_arena_id(request); !request.has_deletion() &&
                                                       !request.inspect().is_for_deletion() &&
                                                       !archiver_.use_arena(arena_id)) {
@@ -226,7 +209,7 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
   }
   if (request.has_create() || request.has_deletion() || request.has_save_experiment() ||
       request.has_delete_experiment() || request.has_restore() || request.has_upload_blob() ||
-      request.has_change_access() || request.has_reserve_ids()) {
+      request.has_change_access() || request.has_reserve_ids() || request.has_directory_change()) {
     if (const Result<void> proposed = propose_change(request, responder); !proposed) {
       responder.send(tl::unexpected(proposed.error()));
     }
@@ -244,67 +227,25 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
       });
 }
 
-Result<void> ArenaService::check_partition_count(const pb::ArenaRequest& request) {
-  const uint32_t partition_count = request.partition_count();
-  if (partition_count == 0) {
-    return {};
+Result<void> ArenaService::check_directory_conditions(const pb::ArenaRequest& request) const {
+  const DirectoryState& directory = context_.state.get_directory();
+  if (request.ticket_id() != 0 || request.has_create()) {
+    TICKARENA_RETURN_IF_ERROR(directory.find_ticket(request.ticket_id()));
   }
-  const uint32_t map_count = context_.node.cluster.get_map().partitions_size();
-  if (!request.has_list()) {
-    const uint32_t known_count = std::max(searched_partition_count_, map_count);
-    if (partition_count < known_count) {
-      if (map_count < known_count) {
-        confirm_partition_count();
-      }
-      return make_error(ErrorCode::kOverloaded,
-                        "the cluster has grown from {} to {} partitions; repeat the request",
-                        partition_count, known_count);
-    }
-    return {};
+  const pb::DirectoryChange& change = request.directory_change();
+  if (change.has_issued_ticket() && directory.get_tickets().size() >= kTicketCountMax) {
+    return make_error(ErrorCode::kOverloaded, "partition_id={} has the maximum of {} tickets",
+                      context_.partition_id, kTicketCountMax);
   }
-  if (partition_count >= searched_partition_count_) {
-    searched_partition_count_ = partition_count;
-    ++search_count_;
+  if (change.leadership_id() != 0 && change.leadership_id() != context_.leadership_id) {
+    return make_error(ErrorCode::kConflict, "leadership_id={} has ended", change.leadership_id());
   }
-  if (std::ranges::any_of(proposals_, [&](const Proposal& proposal) {
-        return proposal.partition_count != 0 && proposal.partition_count < partition_count;
-      })) {
-    return make_error(ErrorCode::kUnavailable, "partition_id={} has an uncommitted creation",
-                      context_.partition_id);
-  }
-  return store_partition_count(partition_count);
-}
-
-Result<void> ArenaService::store_partition_count(uint32_t partition_count) {
-  // No gateway's map has fewer partitions than the initial count.
-  if (partition_count <= std::max(context_.state.get_table().get_searched_partition_count(),
-                                  context_.node.cluster.get_map().initial_partition_count())) {
-    return {};
-  }
-  if (partition_count > proposed_partition_count_) {
-    pb::SequencerEntry entry;
-    context_.set_entry_header(entry);
-    entry.set_searched_partition_count(partition_count);
-    // Uses the WAL's reserve, so that full disks here do not block creations in a new partition.
-    if (context_.node.log_host.propose_deletion(context_.partition_id, entry.SerializeAsString())) {
-      proposed_partition_count_ = partition_count;
-    }
-  }
-  return make_error(ErrorCode::kUnavailable, "partition_id={} is storing partition_count={}",
-                    context_.partition_id, partition_count);
-}
-
-void ArenaService::confirm_partition_count() {
-  context_.node.cluster.confirm_controller(
-      [this, token = lifetime_.get_token(), count = search_count_](const Result<void>& confirmed) {
-        if (confirmed && !token.expired() && count == search_count_) {
-          searched_partition_count_ = 0;
-        }
-      });
+  return {};
 }
 
 Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                                           const ArenaResponder& responder) {
+  TICKARENA_RETURN_IF_ERROR(check_directory_conditions(request));
   if (const pb::AccessChange& change = request.change_access().change();
       change.has_command() || change.keeps_running()) {
     TICKARENA_RETURN_IF_ERROR(
@@ -313,7 +254,6 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   pb::SequencerEntry entry;
   context_.set_entry_header(entry);
   TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
-  TICKARENA_RETURN_IF_ERROR(check_import_quota(context_.state, entry.records(0).restored_record()));
   set_record_times(*entry.mutable_records(0));
   entry.set_deadline_ns(to_nanoseconds(context_.node.environment.get_time()));
   const size_t size_bytes = entry.ByteSizeLong();
@@ -324,7 +264,7 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   }
   LogHost& log_host = context_.node.log_host;
   const Result<LogIndex> index =
-      request.has_deletion()
+      can_use_wal_reserve(request)
           ? log_host.propose_deletion(context_.partition_id, entry.SerializeAsString())
           : log_host.propose(context_.partition_id, entry.SerializeAsString());
   if (!index) {
@@ -332,8 +272,7 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                ? tl::unexpected(index.error())
                : make_not_leader_error(context_.partition_id);
   }
-  proposals_.push_back(
-      {responder, size_bytes, request.partition_count(), {entry.records(0).arena_id()}});
+  proposals_.push_back({responder, size_bytes});
   proposed_bytes_ += size_bytes;
   return {};
 }
@@ -376,6 +315,14 @@ void ArenaService::finish_access_change(const Result<pb::AccessChangeResult>& re
   }));
 }
 
+void ArenaService::finish_directory_change(const Result<pb::DirectoryChangeResult>& result) {
+  finish_proposal(result.map([](const pb::DirectoryChangeResult& changed) {
+    pb::ArenaResponse response;
+    *response.mutable_directory_result() = changed;
+    return response;
+  }));
+}
+
 void ArenaService::fail_proposals(const Error& error) {
   while (!proposals_.empty()) {
     finish_proposal(tl::unexpected(error));
@@ -400,7 +347,11 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
     return;
   }
   if (request.has_list()) {
-    responder.send(list_arenas(request.list(), request.partition_count() != 0));
+    responder.send(list_arenas(request.list()));
+    return;
+  }
+  if (request.has_owner_query() || request.has_home_scan() || request.has_describe()) {
+    responder.send(read_directory(request));
     return;
   }
   if (request.has_read_stored_data()) {
@@ -449,8 +400,54 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
   }
 }
 
-pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request,
-                                            bool includes_unfinished_imports) const {
+Result<pb::ArenaResponse> ArenaService::read_directory(const pb::ArenaRequest& request) const {
+  if (request.has_describe()) {
+    return report_arenas(request.describe());
+  }
+  pb::ArenaResponse response;
+  pb::OwnerEntryList& entries = *response.mutable_entry_list();
+  if (request.has_home_scan()) {
+    entries = scan_owned_arenas(context_.state.get_table(), request.home_scan());
+    return response;
+  }
+  if (!index_builder_.is_complete()) {
+    return make_incomplete_index_error(context_.partition_id);
+  }
+  const DirectoryState& directory = context_.state.get_directory();
+  TICKARENA_RETURN_IF_ERROR(directory.check_is_home(request.owner_query().owner()));
+  entries = directory.get_index().select_entries(request.owner_query(), kListedArenaCountMax);
+  entries.set_home_partition_id(context_.partition_id.value);
+  return response;
+}
+
+Result<pb::ArenaResponse> ArenaService::report_arenas(
+    const pb::DescribeArenasRequest& request) const {
+  pb::ArenaResponse response;
+  pb::ArenaReport& report = *response.mutable_report();
+  for (const auto& [ticket_id, ticket] : context_.state.get_directory().get_tickets()) {
+    if (ticket.result_id() == 0 &&
+        std::binary_search(request.arena_ids().begin(), request.arena_ids().end(),
+                           ticket.arena_id())) {
+      *report.add_open_tickets() = ticket;
+    }
+  }
+  if (request.awaits_tickets() && !report.open_tickets().empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the quota depends on a request for arena_id={} that is in progress",
+                      report.open_tickets(0).arena_id());
+  }
+  const PartitionStatus status = get_partition_status();
+  for (const uint64_t arena_id : request.arena_ids()) {
+    if (const pb::ArenaRecord* arena = context_.state.find_arena({arena_id})) {
+      describe_arena(*arena, status, *report.add_arenas());
+    } else if (auto summary = context_.state.get_table().find_summary({arena_id})) {
+      add_members(status.voter_ids, *report.add_arenas() = std::move(*summary));
+    }
+  }
+  return response;
+}
+
+pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request) const {
   const uint32_t count_max = request.arena_count_max() == 0
                                  ? kListedArenaCountMax
                                  : std::min(request.arena_count_max(), kListedArenaCountMax);
@@ -468,9 +465,7 @@ pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request
     for (; position != arenas.end() && position->first < end_id && !list.has_more(); ++position) {
       const pb::ArenaRecord& arena = position->second;
       if ((request.owner().empty() || arena.properties().owner() == request.owner()) &&
-          (arena.missing_blob_count() == 0 ||
-           (includes_unfinished_imports && has_import_key(arena.properties()))) &&
-          has_room()) {
+          arena.missing_blob_count() == 0 && has_room()) {
         describe_arena(arena, status, *list.add_arenas());
       }
     }

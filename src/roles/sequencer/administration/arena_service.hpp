@@ -5,7 +5,7 @@
 
 #include "proto/arena.pb.h"
 #include "roles/sequencer/administration/arena_archiver.hpp"
-#include "roles/sequencer/administration/quota_reservations.hpp"
+#include "roles/sequencer/administration/index_builder.hpp"
 #include "roles/sequencer/administration/roster_service.hpp"
 #include "roles/sequencer/administration/save_age_tracker.hpp"
 #include "roles/sequencer/leadership/leader_context.hpp"
@@ -18,7 +18,7 @@ namespace tickarena {
 class ArenaService {
  public:
   ArenaService(LeaderContext& context, const LiveArenas& live_arenas, ArenaArchiver& archiver,
-               const SaveAgeTracker& save_ages);
+               const SaveAgeTracker& save_ages, const IndexBuilder& index_builder);
 
   /// Takes large fields out of `request`.
   void handle_request(pb::ArenaRequest& request, const ArenaResponder& responder);
@@ -28,6 +28,7 @@ class ArenaService {
   void finish_deletion(ArenaId arena_id, bool has_existed);
   void finish_experiment_change(const Result<pb::Experiment>& experiment);
   void finish_access_change(const Result<pb::AccessChangeResult>& result);
+  void finish_directory_change(const Result<pb::DirectoryChangeResult>& result);
   /// Answers all proposed requests, whose outcome is unknown, with `error`.
   void fail_proposals(const Error& error);
 
@@ -37,26 +38,19 @@ class ArenaService {
   struct Proposal {
     ArenaResponder responder;
     size_t size_bytes = 0;
-    /// See pb::ArenaRequest.
-    uint32_t partition_count = 0;
-    ArenaId arena_id;
   };
 
-  /// An idempotency key can select another partition once there are more. Refuses a creation from a
-  /// map with fewer partitions, and defers a search until such a creation in progress is decided.
-  Result<void> check_partition_count(const pb::ArenaRequest& request);
-  /// Succeeds once the log holds `partition_count` of a search, so that later leaders know it.
-  Result<void> store_partition_count(uint32_t partition_count);
-  /// Resets `searched_partition_count_` if the controller confirms this node's map, since a forced
-  /// recovery can lose partitions.
-  void confirm_partition_count();
+  /// Refuses, without a log entry, a request with a fenced ticket or for another leadership.
+  [[nodiscard]] Result<void> check_directory_conditions(const pb::ArenaRequest& request) const;
   Result<void> propose_change(pb::ArenaRequest& request, const ArenaResponder& responder);
   /// Sets the times on which the removal of data depends, which no single clock may decide.
   void set_record_times(pb::ControlRecord& record) const;
   void finish_proposal(Result<pb::ArenaResponse> response);
   void serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder);
-  [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request,
-                                              bool includes_unfinished_imports) const;
+  [[nodiscard]] Result<pb::ArenaResponse> read_directory(const pb::ArenaRequest& request) const;
+  [[nodiscard]] Result<pb::ArenaResponse> report_arenas(
+      const pb::DescribeArenasRequest& request) const;
+  [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request) const;
   [[nodiscard]] pb::ArenaResponse inspect_arena(const pb::ArenaRecord& arena) const;
   [[nodiscard]] PartitionStatus get_partition_status() const;
   void describe_arena(const pb::ArenaRecord& arena, const PartitionStatus& status,
@@ -70,15 +64,10 @@ class ArenaService {
   const LiveArenas& live_arenas_;
   ArenaArchiver& archiver_;
   const SaveAgeTracker& save_ages_;
+  const IndexBuilder& index_builder_;
   RosterService roster_service_{context_, live_arenas_};
-  QuotaReservations quota_reservations_;
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
-  /// The greatest partition_count of a search. It stands in for a map that this node may lack.
-  uint32_t searched_partition_count_ = context_.state.get_table().get_searched_partition_count();
-  /// Counts the searches that had at least `searched_partition_count_`.
-  uint64_t search_count_ = 0;
-  uint32_t proposed_partition_count_ = 0;
   Lifetime lifetime_;
 };
 

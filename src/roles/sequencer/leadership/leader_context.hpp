@@ -5,6 +5,7 @@
 
 #include "base/environment.hpp"
 #include "base/log_generation.hpp"
+#include "cluster/directory/directory_client.hpp"
 #include "log/consensus/configuration.hpp"
 #include "log/consensus/log_host.hpp"
 #include "net/peer_network.hpp"
@@ -31,6 +32,8 @@ struct NodeContext {
   ConnectionTable connections{network};
   Outbox<pb::WatchUpdate> watch_updates{network, Channel::kWatch};
   RouterOutageTracker router_outages;
+  ArenaRequester requester{environment, network, cluster};
+  DirectoryClient directory{cluster, requester};
   /// No partition that this node leads closes a tick earlier.
   Instant next_tick_deadline = kNever;
   /// No arena that still has two replicas gets a replacement from this node earlier.

@@ -8,6 +8,7 @@
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
 #include "history/records/history_chunk.hpp"
+#include "history/records/owner_homes.hpp"
 
 namespace tickarena {
 namespace {
@@ -150,6 +151,25 @@ void ArenaCatalog::visit_arenas(ArenaId after_arena_id, std::string_view owner,
       }
     }
   }
+}
+
+std::optional<ArenaId> ArenaCatalog::scan_arenas(const pb::HomeScan& scan, int examined_count_max,
+                                                 const Visitor& visit) const {
+  const ArenaId after_arena_id{scan.after_arena_id()};
+  for (auto page = pages_.lower_bound(get_shard(after_arena_id)); page != pages_.end(); ++page) {
+    for (const Entry& entry : page->second.entries) {
+      if (entry.arena_id <= after_arena_id) {
+        continue;
+      }
+      // The slot is the low bits of the same hash.
+      const bool is_selected =
+          contains_slot(scan.range(), static_cast<OwnerSlot>(entry.owner_hash));
+      if ((is_selected && !visit(decode_entry(page->second, entry))) || --examined_count_max == 0) {
+        return entry.arena_id;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<uint64_t> ArenaCatalog::get_shards() const {

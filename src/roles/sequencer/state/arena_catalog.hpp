@@ -36,6 +36,10 @@ class ArenaCatalog {
                                                                std::string_view key) const;
   /// Visits the arenas after `after_arena_id` in ascending order; those of `owner` unless empty.
   void visit_arenas(ArenaId after_arena_id, std::string_view owner, const Visitor& visit) const;
+  /// Visits the arenas after `scan.after_arena_id()` whose owners are in `scan.range()`, among the
+  /// next `examined_count_max`. Returns the last examined id, or nothing if it reached the end.
+  std::optional<ArenaId> scan_arenas(const pb::HomeScan& scan, int examined_count_max,
+                                     const Visitor& visit) const;
 
   [[nodiscard]] size_t get_size() const { return size_; }
   /// Returns the number of arenas for which is_suspended_by_fault() holds.

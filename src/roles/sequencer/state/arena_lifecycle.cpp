@@ -60,16 +60,6 @@ Result<void> add_uploaded_participants(pb::ArenaRecord& arena, ByteView frame) {
   return {};
 }
 
-pb::ArenaRecord make_new_record(ArenaId arena_id, const pb::ArenaCreation& creation) {
-  pb::ArenaRecord arena;
-  arena.set_arena_id(arena_id.value);
-  *arena.mutable_properties() = creation.properties();
-  arena.set_first_tick(1);
-  arena.mutable_tail()->set_first_tick(1);
-  arena.set_used_at_unix_s(creation.properties().created_at_unix_s());
-  return arena;
-}
-
 void prepare_restored_record(pb::ArenaRecord& arena) {
   arena.set_is_awake(false);
   arena.clear_replicas();
@@ -78,48 +68,75 @@ void prepare_restored_record(pb::ArenaRecord& arena) {
   arena.set_missing_blob_count(list_arena_blobs(arena).size());
 }
 
+pb::ArenaRecord make_new_record(ArenaId arena_id, pb::ControlRecord& record) {
+  pb::ArenaRecord arena;
+  if (record.has_creation()) {
+    *arena.mutable_properties() = record.creation().properties();
+    arena.set_first_tick(1);
+    arena.mutable_tail()->set_first_tick(1);
+    arena.set_used_at_unix_s(arena.properties().created_at_unix_s());
+  } else {
+    arena = std::move(*record.mutable_restored_record());
+  }
+  arena.set_arena_id(arena_id.value);
+  if (!record.has_creation()) {
+    prepare_restored_record(arena);
+  }
+  return arena;
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id) {
   return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
 }
 
-pb::ArenaDescription ArenaLifecycle::apply_creation(pb::ControlRecord& record) {
-  RecentCreations& creations = table_.get_recent_creations();
-  const std::optional<uint64_t> created_id = creations.find_id(record.creation_nonce());
-  if (!created_id) {
-    pb::ArenaDescription created = record.has_creation()
-                                       ? create_arena(*record.mutable_creation())
-                                       : restore_arena(*record.mutable_restored_record());
-    creations.add_creation(record.creation_nonce(), created.arena_id());
-    return created;
+Result<pb::ArenaDescription> ArenaLifecycle::apply_creation(pb::ControlRecord& record) {
+  if (record.ticket_id() == 0) {
+    return create_without_ticket(record);
   }
-  pb::ArenaRecord arena;
-  if (record.has_creation()) {
-    arena = make_new_record({*created_id}, record.creation());
-  } else {
-    arena = std::move(*record.mutable_restored_record());
-    arena.set_arena_id(*created_id);
-    prepare_restored_record(arena);
-  }
-  const std::optional<pb::ArenaDescription> existing = table_.find_creation(arena.properties());
-  return existing && existing->arena_id() == *created_id ? *existing : summarize_arena(arena);
+  DirectoryState& directory = table_.get_directory();
+  return directory.find_ticket(record.ticket_id()).map([&](const pb::Ticket& ticket) {
+    if (ticket.result_id() != 0) {
+      record_coverage("sequencer.duplicate_creation");
+      return describe_created_arena({ticket.arena_id()}, record);
+    }
+    directory.use_ticket(ticket.ticket_id(), ticket.arena_id());
+    return insert_new_arena({ticket.arena_id()}, record);
+  });
 }
 
-pb::ArenaDescription ArenaLifecycle::create_arena(pb::ArenaCreation& creation) {
-  if (std::optional<pb::ArenaDescription> existing = table_.find_creation(creation.properties())) {
-    return std::move(*existing);
+pb::ArenaDescription ArenaLifecycle::create_without_ticket(pb::ControlRecord& record) {
+  RecentCreations& creations = table_.get_recent_creations();
+  if (const std::optional<uint64_t> created_id = creations.find_id(record.creation_nonce())) {
+    return describe_created_arena({*created_id}, record);
   }
-  const ArenaId arena_id = table_.allocate_arena_id({});
-  pb::ArenaRecord arena = make_new_record(arena_id, creation);
-  blobs_.write(get_start_name(arena_id, {1}), std::move(*creation.mutable_scene()));
-  return summarize_arena(table_.insert_arena(std::move(arena)));
+  std::optional<pb::ArenaDescription> arena =
+      table_.find_creation(record.has_creation() ? record.creation().properties()
+                                                 : record.restored_record().properties());
+  if (!arena) {
+    arena = record.has_creation() ? insert_new_arena(table_.allocate_arena_id({}), record)
+                                  : restore_arena(*record.mutable_restored_record());
+  }
+  creations.add_creation(record.creation_nonce(), arena->arena_id());
+  return *arena;
+}
+
+pb::ArenaDescription ArenaLifecycle::insert_new_arena(ArenaId arena_id, pb::ControlRecord& record) {
+  if (record.has_creation()) {
+    blobs_.write(get_start_name(arena_id, {1}),
+                 std::move(*record.mutable_creation()->mutable_scene()));
+  }
+  return summarize_arena(table_.insert_arena(make_new_record(arena_id, record)));
+}
+
+pb::ArenaDescription ArenaLifecycle::describe_created_arena(ArenaId arena_id,
+                                                            pb::ControlRecord& record) const {
+  const std::optional<pb::ArenaDescription> existing = table_.find_summary(arena_id);
+  return existing ? *existing : summarize_arena(make_new_record(arena_id, record));
 }
 
 pb::ArenaDescription ArenaLifecycle::restore_arena(pb::ArenaRecord& arena) {
-  if (std::optional<pb::ArenaDescription> existing = table_.find_creation(arena.properties())) {
-    return std::move(*existing);
-  }
   const ArenaId preferred_id{arena.arena_id()};
   DeletedRestores& deleted_restores = table_.get_deleted_restores();
   // An interrupted restore of an earlier backup must not keep the arena from its id.
@@ -296,7 +313,15 @@ Result<pb::Experiment> ArenaLifecycle::apply_experiment_change(pb::ArenaRecord& 
     return experiment;
   }
   RecentCreations& creations = table_.get_recent_creations();
-  if (const std::optional<uint64_t> saved_id = creations.find_id(record.creation_nonce())) {
+  std::optional<uint64_t> saved_id = creations.find_id(record.creation_nonce());
+  if (record.ticket_id() != 0) {
+    const Result<pb::Ticket> ticket = table_.get_directory().find_ticket(record.ticket_id());
+    TICKARENA_RETURN_IF_ERROR(ticket);
+    if (ticket->result_id() != 0) {
+      saved_id = ticket->result_id();
+    }
+  }
+  if (saved_id) {
     const pb::Experiment* existing = find_experiment(arena, *saved_id);
     pb::Experiment saved = existing != nullptr ? *existing : record.saved_experiment().experiment();
     saved.set_experiment_id(*saved_id);
@@ -304,7 +329,9 @@ Result<pb::Experiment> ArenaLifecycle::apply_experiment_change(pb::ArenaRecord& 
   }
   const std::vector<Tick> start_ticks = get_start_ticks(arena);
   Result<pb::Experiment> experiment = change_experiments(arena, record);
-  if (experiment) {
+  if (experiment && record.ticket_id() != 0) {
+    table_.get_directory().use_ticket(record.ticket_id(), experiment->experiment_id());
+  } else if (experiment) {
     creations.add_creation(record.creation_nonce(), experiment->experiment_id());
   }
   if (experiment && !std::ranges::binary_search(start_ticks, Tick{experiment->first_tick()})) {

@@ -16,7 +16,7 @@ class ArenaLifecycle {
 
   /// `record` has a creation or a restored_record. A further copy of a request changes nothing, and
   /// gets the arena of the first one even if that is deleted.
-  pb::ArenaDescription apply_creation(pb::ControlRecord& record);
+  Result<pb::ArenaDescription> apply_creation(pb::ControlRecord& record);
   Result<pb::ArenaDescription> add_uploaded_blob(pb::UploadBlobRequest& upload);
   void delete_arena(pb::ArenaRecord& arena, bool retains_blob_digests);
   /// Does without the arena's record, which may be lost or too large for a full disk's WAL.
@@ -27,7 +27,11 @@ class ArenaLifecycle {
   Result<pb::Experiment> apply_experiment_change(pb::ArenaRecord& arena, pb::ControlRecord& record);
 
  private:
-  pb::ArenaDescription create_arena(pb::ArenaCreation& creation);
+  /// For a restore, and for entries before version 3.
+  pb::ArenaDescription create_without_ticket(pb::ControlRecord& record);
+  pb::ArenaDescription insert_new_arena(ArenaId arena_id, pb::ControlRecord& record);
+  /// Answers a further copy of `record`, which has created `arena_id`.
+  pb::ArenaDescription describe_created_arena(ArenaId arena_id, pb::ControlRecord& record) const;
   pb::ArenaDescription restore_arena(pb::ArenaRecord& arena);
   /// Removes those of `previous_names` that `arena` no longer refers to.
   void remove_unused_blobs(const pb::ArenaRecord& arena,

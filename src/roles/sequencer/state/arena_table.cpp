@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/coverage.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/serial_numbers.hpp"
 
@@ -25,10 +24,17 @@ std::optional<pb::ArenaDescription> ArenaTable::find_creation(
     const pb::ArenaProperties& properties) const {
   if (const auto created = created_arenas_.find(get_creation_key(properties));
       created != created_arenas_.end()) {
-    record_coverage("sequencer.duplicate_creation");
     return summarize_arena(arenas_.at(created->second));
   }
   const auto archived = catalog_.find_creation(properties.owner(), properties.idempotency_key());
+  return archived ? std::optional(archived->description()) : std::nullopt;
+}
+
+std::optional<pb::ArenaDescription> ArenaTable::find_summary(ArenaId arena_id) const {
+  if (const auto arena = arenas_.find(arena_id); arena != arenas_.end()) {
+    return summarize_arena(arena->second);
+  }
+  const auto archived = catalog_.find_arena(arena_id);
   return archived ? std::optional(archived->description()) : std::nullopt;
 }
 
@@ -46,6 +52,9 @@ pb::ArenaRecord* ArenaTable::find_arena_to_change(ArenaId arena_id) {
 void ArenaTable::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
   if (lineage_.add_entry(index, entry.leadership_id())) {
     id_allocator_.begin_leadership(entry.gap_seed());
+    if (entry.format_version() >= 3) {
+      recent_creations_ = {};
+    }
   }
   if (const LogGeneration generation{entry.log_generation()}; generation > log_generation_) {
     if (restore_generation_ != LogGeneration{}) {
@@ -53,8 +62,8 @@ void ArenaTable::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
     }
     log_generation_ = generation;
     id_allocator_.reserve_lost_serial_numbers();
+    directory_.begin_generation();
   }
-  searched_partition_count_ = std::max(searched_partition_count_, entry.searched_partition_count());
   for (const pb::ControlRecord& record : entry.records()) {
     if (record.restore_generation() != 0) {
       restore_generation_ = std::max(LogGeneration{record.restore_generation()},
@@ -121,11 +130,13 @@ void ArenaTable::begin_snapshot() {
   id_allocator_.save_state(header);
   lineage_.save_state(header);
   recent_creations_.save_state(header);
+  directory_.save_state(header);
   deleted_restores_.save_state(header);
   header.set_restore_generation(restore_generation_.value);
   header.set_log_generation(log_generation_.value);
-  header.set_searched_partition_count(searched_partition_count_);
-  snapshot_writer_.emplace(arenas_, header, catalog_.share_pages());
+  std::vector<std::shared_ptr<const Bytes>> pages = catalog_.share_pages();
+  directory_.get_index().share_pages(pages);
+  snapshot_writer_.emplace(arenas_, header, std::move(pages));
 }
 
 std::optional<std::vector<Bytes>> ArenaTable::continue_snapshot() {
@@ -153,14 +164,19 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
     return make_error(ErrorCode::kCorruptData,
                       "an archived arena of partition_id={} does not parse", partition_id_);
   }
+  std::optional<OwnerIndex> owner_index = OwnerIndex::load(parsed.owner_pages());
+  if (!owner_index) {
+    return make_error(ErrorCode::kCorruptData, "the owner index of partition_id={} does not parse",
+                      partition_id_);
+  }
   catalog_ = std::move(*catalog);
+  directory_.load_state(parsed, std::move(*owner_index));
   id_allocator_.load_state(parsed);
   lineage_.load_state(parsed);
   recent_creations_.load_state(parsed);
   deleted_restores_.load_state(parsed);
   restore_generation_ = {parsed.restore_generation()};
   log_generation_ = {parsed.log_generation()};
-  searched_partition_count_ = parsed.searched_partition_count();
   snapshot_writer_.reset();
   arenas_.clear();
   created_arenas_.clear();

@@ -13,6 +13,7 @@
 #include "roles/sequencer/state/arena_catalog.hpp"
 #include "roles/sequencer/state/arena_id_allocator.hpp"
 #include "roles/sequencer/state/deleted_restores.hpp"
+#include "roles/sequencer/state/directory_state.hpp"
 #include "roles/sequencer/state/log_lineage.hpp"
 #include "roles/sequencer/state/recent_creations.hpp"
 #include "roles/sequencer/storage/snapshot_writer.hpp"
@@ -37,11 +38,18 @@ class ArenaTable {
   /// Returns the arena that has the owner and idempotency key of `properties`.
   [[nodiscard]] std::optional<pb::ArenaDescription> find_creation(
       const pb::ArenaProperties& properties) const;
+  /// Also describes an archived arena, and an unfinished import or restore.
+  [[nodiscard]] std::optional<pb::ArenaDescription> find_summary(ArenaId arena_id) const;
   /// Returns the arenas that are not archived.
   [[nodiscard]] const ArenaRecords& get_arenas() const { return arenas_; }
   [[nodiscard]] const ArenaCatalog& get_catalog() const { return catalog_; }
+  [[nodiscard]] const DirectoryState& get_directory() const { return directory_; }
 
   [[nodiscard]] ArenaCatalog& get_catalog() { return catalog_; }
+  [[nodiscard]] DirectoryState& get_directory() { return directory_; }
+  Result<pb::DirectoryChangeResult> change_directory(const pb::DirectoryChange& change) {
+    return directory_.apply_change(change, id_allocator_);
+  }
   [[nodiscard]] RecentCreations& get_recent_creations() { return recent_creations_; }
   [[nodiscard]] DeletedRestores& get_deleted_restores() { return deleted_restores_; }
   [[nodiscard]] ParticipantIndex& get_participant_index(ArenaId arena_id) {
@@ -64,8 +72,6 @@ class ArenaTable {
   /// Returns the generation that a leader with `term_generation` tells simulators, routers and
   /// clients. A restore reuses tick numbers, as a forced recovery does, so either raises it.
   [[nodiscard]] LogGeneration get_served_generation(LogGeneration term_generation) const;
-  /// The highest pb::SequencerEntry::searched_partition_count of an applied entry.
-  [[nodiscard]] uint32_t get_searched_partition_count() const { return searched_partition_count_; }
 
   /// Returns `preferred_id` if it belongs to this partition, which has never used it.
   ArenaId allocate_arena_id(ArenaId preferred_id);
@@ -106,7 +112,7 @@ class ArenaTable {
   LogGeneration log_generation_;
   /// 0 until a restore.
   LogGeneration restore_generation_;
-  uint32_t searched_partition_count_ = 0;
+  DirectoryState directory_{partition_id_};
   ArenaRecords arenas_;
   ArenaCatalog catalog_;
   /// Of the arenas that are not archived.

@@ -116,6 +116,14 @@ void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* obser
 }
 
 void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* observer) {
+  if (record.has_directory_change()) {
+    const Result<pb::DirectoryChangeResult> result =
+        table_.change_directory(record.directory_change());
+    if (observer != nullptr) {
+      observer->on_directory_changed(result);
+    }
+    return;
+  }
   if (apply_lifecycle_record(record, observer)) {
     return;
   }
@@ -143,8 +151,7 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
     }
   } else if (record.has_access_change()) {
     const Result<pb::AccessChangeResult> result =
-        arena != nullptr ? change_access(*arena, record.access_change())
-                         : make_lookup_error(arena_id);
+        arena != nullptr ? apply_access_change(*arena, record) : make_lookup_error(arena_id);
     if (observer != nullptr) {
       observer->on_access_changed(arena_id, record.access_change(), result);
     }
@@ -183,6 +190,19 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
       observer->on_replicas_changed(*arena, record, previous_replicas);
     }
   }
+}
+
+Result<pb::AccessChangeResult> PartitionState::apply_access_change(
+    pb::ArenaRecord& arena, const pb::ControlRecord& record) {
+  if (record.ticket_id() != 0) {
+    // change_access() itself ignores a further copy.
+    TICKARENA_RETURN_IF_ERROR(table_.get_directory().find_ticket(record.ticket_id()));
+  }
+  Result<pb::AccessChangeResult> result = change_access(arena, record.access_change());
+  if (result && record.ticket_id() != 0) {
+    table_.get_directory().use_ticket(record.ticket_id(), arena.arena_id());
+  }
+  return result;
 }
 
 bool PartitionState::apply_lifecycle_record(pb::ControlRecord& record, StateObserver* observer) {

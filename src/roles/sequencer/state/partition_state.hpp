@@ -34,6 +34,7 @@ class StateObserver {
   virtual void on_experiment_changed(const Result<pb::Experiment>& experiment) = 0;
   virtual void on_access_changed(ArenaId arena_id, const pb::AccessChange& change,
                                  const Result<pb::AccessChangeResult>& result) = 0;
+  virtual void on_directory_changed(const Result<pb::DirectoryChangeResult>& result) = 0;
   virtual void on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                                  const Result<ParticipantId>& participant_id) = 0;
   /// Follows a `record` with a replica change, a hibernation or a suspension.
@@ -72,6 +73,7 @@ class PartitionState {
   }
   [[nodiscard]] const ArenaRecords& get_arenas() const { return table_.get_arenas(); }
   [[nodiscard]] const ArenaCatalog& get_catalog() const { return table_.get_catalog(); }
+  [[nodiscard]] const DirectoryState& get_directory() const { return table_.get_directory(); }
 
   [[nodiscard]] const ArenaTable& get_table() const { return table_; }
   /// Returns the name of an archived arena's record blob if that is lost.
@@ -83,6 +85,8 @@ class PartitionState {
   void apply_record(pb::ControlRecord& record, StateObserver* observer);
   void apply_deletion(pb::ArenaRecord* arena, const pb::ControlRecord& record,
                       StateObserver* observer);
+  Result<pb::AccessChangeResult> apply_access_change(pb::ArenaRecord& arena,
+                                                     const pb::ControlRecord& record);
   /// Returns false for a record of another kind.
   bool apply_lifecycle_record(pb::ControlRecord& record, StateObserver* observer);
   void add_checkpoint(pb::ArenaRecord& arena, const pb::CheckpointRecord& checkpoint);

@@ -9,9 +9,8 @@
 
 namespace tickarena {
 
-/// The ids that a partition's latest creations of arenas and experiments got. They outlast a
-/// deletion, so that a gateway's further copy of a request creates nothing. Part of the replicated
-/// state.
+/// The rule by which entries of version 2 ignore a further copy of a creation or save: the ids that
+/// the latest ones got. Later entries have tickets instead. Part of the replicated state.
 class RecentCreations {
  public:
   [[nodiscard]] std::optional<uint64_t> find_id(uint64_t nonce) const {
@@ -39,7 +38,7 @@ class RecentCreations {
   }
 
  private:
-  /// Covers the 5 s for which a gateway repeats a request. A further creation replaces the oldest.
+  /// A further creation replaces the oldest.
   static constexpr size_t kCreationCountMax = 2048;
 
   /// Oldest first.

@@ -113,30 +113,11 @@ TEST_F(ControllerTest, RecordOfAnUnknownVersionStopsTheControllerAndIsKeptAcross
   EXPECT_FALSE(get_router_view().get_map().partitions().empty());
 }
 
-TEST_F(ControllerTest, InitialPartitionCountExcludesAddedPartitions) {
-  const uint32_t initial_count = get_router_view().get_map().initial_partition_count();
-  EXPECT_GE(initial_count, 12);
+TEST_F(ControllerTest, AddedSequencerGetsFurtherPartitions) {
   nodes[7].machine = &simulation.add_machine("7");
   start_node(7, pb::NODE_ROLE_SEQUENCER);
   simulation.run_for(5s);
   ASSERT_EQ(get_router_view().get_map().partitions_size(), 20);
-  EXPECT_EQ(get_router_view().get_map().initial_partition_count(), initial_count);
-}
-
-TEST_F(ControllerTest, RestoreOnlyLowersTheInitialPartitionCount) {
-  struct CountReporter final : ClusterObserver {
-    uint32_t count_max = 0;
-    void add_load(pb::NodeReport& report) override {
-      report.set_initial_partition_count_max(count_max);
-    }
-  };
-  auto& reporter = nodes[5].machine->emplace<CountReporter>();
-  nodes[5].cluster->add_observer(reporter);
-  for (const uint32_t count_max : {7, 9}) {
-    reporter.count_max = count_max;
-    simulation.run_for(2s);
-    EXPECT_EQ(get_router_view().get_map().initial_partition_count(), 7);
-  }
 }
 
 TEST_F(ControllerTest, RegisteredNodeCannotChangeItsRole) {

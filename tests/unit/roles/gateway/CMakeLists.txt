@@ -1,1 +1,2 @@
-tickarena_add_test(gateway tickarena::gateway tickarena::support tickarena::world_support)
+tickarena_add_test(gateway tickarena::gateway tickarena::sequencer_state
+                   tickarena::support tickarena::world_support)

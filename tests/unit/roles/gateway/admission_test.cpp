@@ -1,35 +1,33 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "base/hash.hpp"
 #include "gateway_fixture.hpp"
-#include "history/records/arena_blobs.hpp"
 
 namespace tickarena {
 namespace {
 
 class Admission : public GatewayFixture {
  protected:
-  ApiResponse create_with_key(const std::string& key, Role role = Role::kTeacher) {
-    return call_api(sign_token(role, std::nullopt, "ada"), "POST", "/v1/arenas",
+  ApiResponse create_with_key(const std::string& owner, int key, Role role = Role::kTeacher) {
+    return call_api(sign_token(role, std::nullopt, owner), "POST", "/v1/arenas",
                     fmt::format(R"({{"name": "a", "scene": {{}}, "idempotency_key": "{}"}})", key));
   }
 
-  /// Returns the statuses of ten creations with unused keys, by the partition that each selects.
-  std::map<PartitionId, std::set<unsigned>> create_arenas_without_first_leader() {
-    std::map<std::string, PartitionId> partition_ids;
-    for (int index = 0; index < 10; ++index) {
-      const std::string key = std::to_string(index);
-      partition_ids[key] = get_partition_id({create_with_key(key).json.at("id").get<uint64_t>()});
+  /// Creates `arena_count` arenas, and returns how many of them are in the second partition.
+  int count_placements(const std::string& owner, Role role, int arena_count) {
+    int second_count = 0;
+    for (int key = 0; key < arena_count; ++key) {
+      const ArenaId arena_id{create_with_key(owner, key, role).json.at("id").get<uint64_t>()};
+      second_count += get_partition_id(arena_id) == kSecondPartition ? 1 : 0;
     }
-    sequencer.arenas.clear();
-    sequencer.resign_partition(kFirstPartition);
-    simulation.run_for(100ms);
-    std::map<PartitionId, std::set<unsigned>> statuses;
-    for (const auto& [key, partition_id] : partition_ids) {
-      statuses[partition_id].insert(create_with_key(key).status);
+    return second_count;
+  }
+
+  static std::string find_owner(PartitionId home_id) {
+    std::string owner = "a";
+    while (get_home_partition(get_owner_slot(owner), 2) != home_id) {
+      owner += "a";
     }
-    return statuses;
+    return owner;
   }
 };
 
@@ -46,138 +44,73 @@ TEST_F(Admission, ForksAndImportsAreRefusedWhileMemoryIsShort) {
   }
 }
 
-/// Makes `sequencer` answer creations and listings from `lists`, which is keyed by partition id.
-void store_created_arenas(ScriptedSequencer& sequencer, std::map<uint32_t, pb::ArenaList>& lists) {
-  sequencer.answer_request = [&](const pb::ArenaRequest& request) {
-    pb::ArenaList& list = lists[request.partition_id()];
-    pb::ArenaResponse response;
-    response.set_request_id(request.request_id());
-    if (request.has_list()) {
-      *response.mutable_list() = list;
-    } else {
-      response.mutable_arena()->set_idempotency_key(request.create().idempotency_key());
-      *list.add_arenas() = response.arena();
-    }
-    return response;
-  };
-}
-
-TEST_F(Admission, RepeatedCreationFindsItsArenaAfterAPartitionWasAdded) {
-  std::map<uint32_t, pb::ArenaList> lists;
-  store_created_arenas(sequencer, lists);
-  sequencer.initial_partition_count = 1;
-  const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
+TEST_F(Admission, CreationAndListingNeedOnlyTheOwnersHomeInAGrownCluster) {
   for (const bool has_second_partition : {false, true}) {
     sequencer.has_second_partition = has_second_partition;
     sequencer.publish_map();
     simulation.run_for(100ms);
-    for (int index = 0; index < 20; ++index) {
-      const Bytes body =
-          fmt::format(R"({{"name": "a", "scene": {{}}, "idempotency_key": "{}"}})", index);
-      EXPECT_EQ(call_api(token, "POST", "/v1/arenas", body).status, 201);
-    }
   }
-  EXPECT_EQ(lists[kSecondPartition.value].arenas_size(), 0);
+  sequencer.resign_partition(kFirstPartition);
+  sequencer.resign_controller();
+  simulation.run_for(100ms);
+  const std::string owner = find_owner(kSecondPartition);
+  for (int key = 0; key < 10; ++key) {
+    EXPECT_EQ(create_with_key(owner, key).status, 201);
+  }
+  const std::string token = sign_token(Role::kTeacher, std::nullopt, owner);
+  EXPECT_EQ(call_api(token, "GET", "/v1/arenas").json.at("arenas").size(), 10);
+  EXPECT_EQ(create_with_key(find_owner(kFirstPartition), 0).status, 503);
 }
 
 TEST_F(Admission, RepeatedCreationMakesNoSecondArenaWhileItsOriginalPartitionHasNoLeader) {
-  std::map<uint32_t, pb::ArenaList> lists;
-  store_created_arenas(sequencer, lists);
-  sequencer.initial_partition_count = 1;
-  const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
-  const auto create_arenas = [&] {
-    sequencer.publish_map();
-    simulation.run_for(100ms);
-    for (int index = 0; index < 10; ++index) {
-      const Bytes body =
-          fmt::format(R"({{"name": "a", "scene": {{}}, "idempotency_key": "{}"}})", index);
-      EXPECT_THAT(call_api(token, "POST", "/v1/arenas", body).status, testing::AnyOf(201U, 503U));
-    }
-  };
+  const std::string owner = find_owner(kSecondPartition);
   sequencer.has_second_partition = false;
-  create_arenas();
-  ASSERT_EQ(lists[kFirstPartition.value].arenas_size(), 10);
+  sequencer.publish_map();
+  simulation.run_for(100ms);
+  const ApiResponse first = create_with_key(owner, 0);
+  const size_t arena_count = sequencer.arenas.size();
 
   sequencer.has_second_partition = true;
+  sequencer.publish_map();
   sequencer.resign_partition(kFirstPartition);
-  create_arenas();
-  EXPECT_EQ(lists[kSecondPartition.value].arenas_size(), 0);
-}
-
-TEST_F(Admission, RestoreOfAClientKeyWaitsUntilCreationsSearchItsPartition) {
-  std::map<uint32_t, pb::ArenaList> lists;
-  store_created_arenas(sequencer, lists);
-  const auto restore_arena = [&](const std::string& key, PartitionId partition_id) {
-    pb::ArenaRecord record;
-    record.set_first_tick(1);
-    record.mutable_tail()->set_first_tick(1);
-    record.mutable_properties()->set_idempotency_key(key);
-    return call_api(sign_token(Role::kAdmin, std::nullopt, "root"), "POST",
-                    fmt::format("/v1/restore/record?partition_id={}", partition_id),
-                    serialize_arena_record(record))
-        .status;
-  };
-  std::vector<std::string> keys;
-  int refused_count = 0;
-  for (int index = 0; index < 10; ++index) {
-    const std::string client_key = fmt::format("request-{}", index);
-    const std::string key = "restore-1:" + client_key;
-    EXPECT_EQ(restore_arena(fmt::format("restore-1:origin-{}", index), kFirstPartition), 200);
-    EXPECT_EQ(restore_arena(key, kSecondPartition), 200) << key;
-    // Only the keys that now select the second partition need a lower count.
-    const bool selects_second_partition = hash_bytes(client_key, kSecondPartition.value) >=
-                                          hash_bytes(client_key, kFirstPartition.value);
-    EXPECT_EQ(restore_arena(key, kFirstPartition), selects_second_partition ? 503 : 200) << key;
-    refused_count += selects_second_partition ? 1 : 0;
-    keys.push_back(key);
-  }
-  ASSERT_THAT(refused_count, testing::AllOf(testing::Gt(0), testing::Lt(10)));
-  sequencer.initial_partition_count = 1;
-  sequencer.publish_map();
   simulation.run_for(100ms);
-  for (const std::string& key : keys) {
-    EXPECT_EQ(restore_arena(key, kFirstPartition), 200) << key;
+  EXPECT_EQ(create_with_key(owner, 0).status, 503);
+  sequencer.set_leadership(true);
+  EXPECT_EQ(create_with_key(owner, 0).json.at("id"), first.json.at("id"));
+  EXPECT_EQ(sequencer.arenas.size(), arena_count);
+}
+
+TEST_F(Admission, TeachersArenasStayInTheHomeUntilItIsClearlyMoreLoaded) {
+  const std::string owner = find_owner(kFirstPartition);
+  EXPECT_EQ(count_placements(owner, Role::kTeacher, 30), 0);
+  EXPECT_GT(count_placements(owner, Role::kTeacher, 200), 60);
+}
+
+TEST_F(Admission, UnfinishedImportCountsTowardTheQuotaUntilItExpires) {
+  count_placements("ada", Role::kTeacher, 199);
+  sequencer.arenas.at(kArena).set_next_blob_name("10001.scene");
+  const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
+  EXPECT_EQ(call_api(token, "GET", "/v1/arenas?limit=200").json.at("arenas").size(), 199);
+  const ApiResponse refusal = create_with_key("ada", 200);
+  EXPECT_EQ(refusal.status, 429);
+  EXPECT_THAT(refusal.raw.body, testing::HasSubstr("[10001] are unfinished"));
+  sequencer.arenas.erase(kArena);
+  EXPECT_EQ(create_with_key("ada", 200).status, 201);
+}
+
+TEST_F(Admission, AdminsArenasSpreadEvenly) {
+  EXPECT_NEAR(count_placements("root", Role::kAdmin, 40), 20, 1);
+}
+
+TEST_F(Admission, AccountWithMoreArenasThanAHomeReturnsListsAllOfThem) {
+  for (uint64_t serial_number = 2; serial_number <= 1'100; ++serial_number) {
+    const ArenaId arena_id = make_arena_id(kFirstPartition, serial_number);
+    (sequencer.arenas[arena_id] = sequencer.arenas.at(kArena)).set_arena_id(arena_id.value);
   }
-}
-
-TEST_F(Admission, CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartition) {
-  auto statuses = create_arenas_without_first_leader();
-  EXPECT_THAT(statuses[kFirstPartition], testing::ElementsAre(503));
-  EXPECT_THAT(statuses[kSecondPartition], testing::ElementsAre(201));
-}
-
-/// A known issue: only the first partition knows the keys that it got while it was the only one.
-TEST_F(Admission, CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartitionInAGrownCluster) {
-  sequencer.initial_partition_count = 1;
-  sequencer.publish_map();
-  simulation.run_for(100ms);
-  auto statuses = create_arenas_without_first_leader();
-  EXPECT_THAT(statuses[kFirstPartition], testing::ElementsAre(503));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(statuses[kSecondPartition], testing::ElementsAre(201)),
-                          "{ 503 }");
-}
-
-TEST_F(Admission, CreationHasThePartitionCountWithWhichItsSearchBegan) {
-  std::map<uint32_t, pb::ArenaList> lists;
-  store_created_arenas(sequencer, lists);
-  sequencer.initial_partition_count = 1;
-  sequencer.has_second_partition = false;
-  sequencer.publish_map();
-  simulation.run_for(100ms);
-  sequencer.answer_request = [&, answer_request =
-                                     sequencer.answer_request](const pb::ArenaRequest& request) {
-    sequencer.has_second_partition = true;
-    sequencer.publish_map();
-    return answer_request(request);
-  };
-  for (const uint32_t expected_count : {1, 2}) {
-    sequencer.arena_requests.clear();
-    create_with_key(std::to_string(expected_count), Role::kAdmin);
-    ASSERT_GE(sequencer.arena_requests.size(), 2);
-    EXPECT_TRUE(sequencer.arena_requests.back().has_create());
-    EXPECT_THAT(sequencer.arena_requests, testing::Each(testing::Property(
-                                              &pb::ArenaRequest::partition_count, expected_count)));
-  }
+  const std::string target =
+      fmt::format("/v1/arenas?after={}", make_arena_id(kFirstPartition, 1'000));
+  const ApiResponse page = call_api(sign_token(Role::kTeacher, std::nullopt, "ada"), "GET", target);
+  EXPECT_EQ(page.json.at("arenas").size(), 100);
 }
 
 }  // namespace

@@ -53,14 +53,16 @@ ScriptedSequencer::ScriptedSequencer(Environment& environment)
   network_.add_handler(Channel::kArena, *this);
   network_.add_handler(Channel::kSession, *this);
   network_.add_handler(Channel::kController, *this);
-  add_arena(kFirstPartition, "Period 1", "ada");
-  add_arena(kSecondPartition, "Period 2", "bob");
+  for (const PartitionId partition_id : {kFirstPartition, kSecondPartition}) {
+    id_allocators_.emplace(partition_id, partition_id).first->second.allocate_id();
+  }
+  add_arena(kArena, "Period 1", "ada");
+  add_arena(kOtherArena, "Period 2", "bob");
 }
 
 void ScriptedSequencer::publish_map() {
   pb::ClusterMap map;
   map.set_term(1);
-  map.set_initial_partition_count(initial_partition_count);
   map.set_sequence(++map_sequence_);
   for (const std::string& subject : revoked_subjects) {
     if (const auto record = parse_key_record(subject, 1)) {
@@ -116,11 +118,10 @@ void ScriptedSequencer::on_peer_message(NodeId node_id, Channel channel, ByteVie
   }
   if (channel == Channel::kArena) {
     ASSERT_TRUE(arena_requests.emplace_back().ParseFromString(Bytes(message)));
-    if (arena_requests.back().has_quota_reservation()) {
-      pb::ArenaResponse response;
-      response.set_request_id(arena_requests.back().request_id());
+    if (const pb::ArenaRequest& request = arena_requests.back();
+        request.has_directory_change() || request.has_owner_query() || request.has_describe()) {
+      network_.send(node_id, channel, serve_directory_request(request));
       arena_requests.pop_back();
-      network_.send(node_id, channel, response);
     } else if (is_answering) {
       network_.send(node_id, channel, serve_arena_request(arena_requests.back()));
     }
@@ -134,6 +135,42 @@ void ScriptedSequencer::on_peer_message(NodeId node_id, Channel channel, ByteVie
   }
 }
 
+pb::ArenaResponse ScriptedSequencer::serve_directory_request(pb::ArenaRequest request) {
+  ArenaIdAllocator& id_allocator = id_allocators_.at({request.partition_id()});
+  pb::DirectoryChange scan;
+  for (const auto& [arena_id, arena] : arenas) {
+    *scan.mutable_scanned_entries()->add_entries() = make_owner_entry(arena);
+  }
+  EXPECT_TRUE(directory_.apply_change(scan, id_allocator));
+  scan.set_completes_index(true);
+  EXPECT_TRUE(directory_.apply_change(scan, id_allocator));
+
+  pb::ArenaResponse response;
+  response.set_request_id(request.request_id());
+  if (request.has_owner_query()) {
+    *response.mutable_entry_list() =
+        directory_.get_index().select_entries(request.owner_query(), 1000);
+    response.mutable_entry_list()->set_home_partition_id(request.partition_id());
+  } else if (request.has_directory_change()) {
+    pb::DirectoryChange& change = *request.mutable_directory_change();
+    if (change.has_issued_ticket()) {
+      change.mutable_issued_ticket()->set_ticket_id(request.request_id());
+    }
+    *response.mutable_directory_result() = directory_.apply_change(change, id_allocator).value();
+  }
+  for (const uint64_t arena_id : request.describe().arena_ids()) {
+    if (arenas.contains({arena_id})) {
+      *response.mutable_report()->add_arenas() = arenas.at({arena_id});
+    }
+    for (const auto& [ticket_id, ticket] : directory_.get_tickets()) {
+      if (ticket.arena_id() == arena_id && ticket.result_id() == 0) {
+        *response.mutable_report()->add_open_tickets() = ticket;
+      }
+    }
+  }
+  return response;
+}
+
 pb::ArenaResponse ScriptedSequencer::serve_arena_request(const pb::ArenaRequest& request) {
   if (answer_request) {
     return answer_request(request);
@@ -144,8 +181,12 @@ pb::ArenaResponse ScriptedSequencer::serve_arena_request(const pb::ArenaRequest&
   if (is_overloaded) {
     response.set_error_code(static_cast<uint32_t>(ErrorCode::kOverloaded));
   } else if (request.has_create()) {
-    *response.mutable_arena() =
-        arenas[add_arena(partition_id, request.create().name(), request.create().owner())];
+    const ArenaId arena_id{directory_.find_ticket(request.ticket_id()).value().arena_id()};
+    directory_.use_ticket(request.ticket_id(), arena_id.value);
+    pb::ArenaDescription& arena =
+        add_arena(arena_id, request.create().name(), request.create().owner());
+    arena.set_idempotency_key(request.create().idempotency_key());
+    *response.mutable_arena() = arena;
   } else if (request.has_list()) {
     const pb::ListArenasRequest& list = request.list();
     for (const auto& [arena_id, arena] : arenas) {
@@ -169,19 +210,14 @@ pb::ArenaResponse ScriptedSequencer::serve_arena_request(const pb::ArenaRequest&
   return response;
 }
 
-ArenaId ScriptedSequencer::add_arena(PartitionId partition_id, const std::string& name,
-                                     const std::string& owner) {
-  uint64_t serial_number = 1;
-  while (arenas.contains(make_arena_id(partition_id, serial_number))) {
-    ++serial_number;
-  }
-  const ArenaId arena_id = make_arena_id(partition_id, serial_number);
+pb::ArenaDescription& ScriptedSequencer::add_arena(ArenaId arena_id, const std::string& name,
+                                                   const std::string& owner) {
   pb::ArenaDescription& arena = arenas[arena_id];
   arena.set_arena_id(arena_id.value);
   arena.set_name(name);
   arena.set_owner(owner);
   arena.set_state(pb::ARENA_STATE_HIBERNATED);
-  return arena_id;
+  return arena;
 }
 
 GatewayFixture::GatewayFixture() {

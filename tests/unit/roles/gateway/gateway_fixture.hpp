@@ -8,6 +8,7 @@
 #include "proto/arena.pb.h"
 #include "proto/session.pb.h"
 #include "roles/gateway/gateway.hpp"
+#include "roles/sequencer/state/directory_state.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {
@@ -34,7 +35,7 @@ class ScriptedSequencer final : private PeerHandler {
   bool is_controller_answering = true;
   /// Refuses every arena request.
   bool is_overloaded = false;
-  /// If set, it answers every arena request.
+  /// If set, it answers every arena request except those for the owner directory.
   std::function<pb::ArenaResponse(const pb::ArenaRequest&)> answer_request;
   /// The load of every node in the next map.
   pb::NodeLoad load;
@@ -42,9 +43,9 @@ class ScriptedSequencer final : private PeerHandler {
   pb::PartitionEntry first_partition;
   /// Of the next map.
   bool has_second_partition = true;
-  uint32_t initial_partition_count = 2;
   std::set<std::string> revoked_subjects;
   std::map<ArenaId, pb::ArenaDescription> arenas;
+  /// Omits the requests for the owner directory.
   std::vector<pb::ArenaRequest> arena_requests;
   /// All session requests so far.
   pb::SessionRequestBatch session_requests;
@@ -52,8 +53,13 @@ class ScriptedSequencer final : private PeerHandler {
  private:
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
   pb::ArenaResponse serve_arena_request(const pb::ArenaRequest& request);
-  ArenaId add_arena(PartitionId partition_id, const std::string& name, const std::string& owner);
+  /// Answers from one index for both partitions, to which it first adds `arenas`.
+  pb::ArenaResponse serve_directory_request(pb::ArenaRequest request);
+  pb::ArenaDescription& add_arena(ArenaId arena_id, const std::string& name,
+                                  const std::string& owner);
 
+  DirectoryState directory_{kFirstPartition};
+  std::map<PartitionId, ArenaIdAllocator> id_allocators_;
   PeerNetwork network_;
   ClusterClient cluster_;
   Term term_;

@@ -29,7 +29,7 @@ class SlowImport : public testing::Test {
 
   /// The first step of the job takes `pause`.
   void run_job(ImportJob::Request request, Duration pause) {
-    std::make_shared<ImportJob>(environment, cluster, requester, std::move(request))->start();
+    std::make_shared<ImportJob>(environment, requester, std::move(request))->start();
     machine.set_paused(true);
     simulation.run_for(pause);
     machine.set_paused(false);
@@ -130,7 +130,6 @@ TEST_F(RepeatedFork, ReadsNoHistory) {
   pb::ArenaDescription description = sequencer.arenas.at(kArena);
   description.set_first_tick(1);
   description.set_verified_tick(1);
-  pb::ArenaList forks;
   int read_count = 0;
   sequencer.answer_request = [&](const pb::ArenaRequest& request) {
     pb::ArenaResponse response;
@@ -138,13 +137,12 @@ TEST_F(RepeatedFork, ReadsNoHistory) {
     if (request.has_export_history()) {
       ++read_count;
       response.set_history(page.SerializeAsString());
-    } else if (request.has_list()) {
-      *response.mutable_list() = forks;
     } else {
       *response.mutable_arena() = description;
     }
     if (request.has_create()) {
-      forks.add_arenas()->set_idempotency_key(request.create().idempotency_key());
+      sequencer.arenas.at(kOtherArena).set_owner("admin");
+      sequencer.arenas.at(kOtherArena).set_idempotency_key(request.create().idempotency_key());
     }
     return response;
   };
@@ -178,31 +176,26 @@ class ConcurrentImport : public GatewayFixture {
   Bytes file;
 };
 
-TEST_F(ConcurrentImport, ContinuesAnUnfinishedImportWhicheverPartitionItsKeySelectsNow) {
+TEST_F(ConcurrentImport, ContinuesAnUnfinishedImportInAnyPartition) {
   sequencer.answer_request = [&](const pb::ArenaRequest& request) {
     pb::ArenaResponse response;
     response.set_request_id(request.request_id());
-    if (request.has_list()) {
-      *response.mutable_list()->add_arenas() =
-          sequencer.arenas.at(make_arena_id({request.partition_id()}, 1));
-    } else {
-      response.set_error_code(static_cast<uint32_t>(ErrorCode::kOverloaded));
-    }
+    response.set_error_code(static_cast<uint32_t>(ErrorCode::kOverloaded));
     return response;
   };
   const auto start_import = [&] {
     call_api(sign_token(Role::kAdmin, std::nullopt, "admin"), "POST", "/v1/experiments", file);
-    EXPECT_TRUE(sequencer.arena_requests.back().has_restore());
     return sequencer.arena_requests.back();
   };
   pb::ArenaRecord record;
   ASSERT_TRUE(record.ParseFromString(start_import().restore().record()));
   for (auto& [arena_id, arena] : sequencer.arenas) {
+    arena.set_owner("admin");
     arena.set_idempotency_key(record.properties().idempotency_key());
     arena.set_next_blob_name(fmt::format("{}.scene", arena_id));
     const pb::ArenaRequest request = start_import();
     EXPECT_EQ(request.partition_id(), get_partition_id(arena_id).value);
-    EXPECT_EQ(request.partition_count(), 2);
+    EXPECT_EQ(request.upload_blob().arena_id(), arena_id.value);
     arena.clear_idempotency_key();
   }
 }

@@ -108,7 +108,9 @@ TEST_F(Archival, ListingMergesArchivedArenasAndLoadsNone) {
   EXPECT_THAT(list_ids(0, 0, ""), ElementsAre(10001, 20001, 30001, 40001));
   EXPECT_THAT(list_ids(10001, 2, ""), ElementsAre(20001, 30001));
   EXPECT_THAT(list_ids(0, 0, "bob"), ElementsAre(20001, 40001));
-  EXPECT_EQ(create_arena("2", "bob").arena().arena_id(), 20001);
+  pb::ArenaRequest request;
+  request.mutable_describe()->add_arena_ids(20001);
+  EXPECT_EQ(call_leader(request).report().arenas(0).idempotency_key(), "2");
   EXPECT_EQ(count_files({1}, ".record."), 2);
 }
 

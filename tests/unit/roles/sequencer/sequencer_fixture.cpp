@@ -7,6 +7,7 @@
 
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
+#include "history/records/owner_homes.hpp"
 #include "roles/controller/controller.hpp"
 #include "roles/sequencer/sequencer.hpp"
 
@@ -17,6 +18,14 @@ namespace {
 
 std::string get_address(NodeId node_id) {
   return fmt::format("{}:1", node_id);
+}
+
+pb::ArenaRequest make_ticket_request(const std::string& owner) {
+  pb::ArenaRequest request;
+  pb::Ticket& ticket = *request.mutable_directory_change()->mutable_issued_ticket();
+  ticket.set_is_creation(true);
+  ticket.set_owner_slot(get_owner_slot(owner));
+  return request;
 }
 
 }  // namespace
@@ -107,8 +116,17 @@ pb::ArenaResponse SequencerFixture::call_leader(pb::ArenaRequest request) {
   throw std::runtime_error("no leader answered " + request.ShortDebugString());
 }
 
+pb::Ticket SequencerFixture::issue_creation_ticket(const std::string& owner) {
+  return call_leader(make_ticket_request(owner)).directory_result().issued_ticket();
+}
+
 pb::ArenaResponse SequencerFixture::create_arena(const std::string& key, const std::string& owner) {
+  pb::ArenaResponse issued = call_leader(make_ticket_request(owner));
+  if (issued.error_code() != 0) {
+    return issued;
+  }
   pb::ArenaRequest request;
+  request.set_ticket_id(issued.directory_result().issued_ticket().ticket_id());
   request.mutable_create()->set_idempotency_key(key);
   request.mutable_create()->set_name("arena " + key);
   request.mutable_create()->set_owner(owner);

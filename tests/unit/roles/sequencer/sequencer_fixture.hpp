@@ -58,6 +58,8 @@ class SequencerFixture : public testing::Test {
 
   /// Repeats `request` until a leader answers.
   pb::ArenaResponse call_leader(pb::ArenaRequest request);
+  pb::Ticket issue_creation_ticket(const std::string& owner = "teacher");
+  /// Adds no entry to the owner's home.
   pb::ArenaResponse create_arena(const std::string& key, const std::string& owner = "teacher");
   pb::ArenaDescription inspect_arena();
   /// Reads all pages, replays them against the logged hashes, and returns their commands.

@@ -114,7 +114,7 @@ TEST_F(PartitionStateTest, SnapshotHoldsTheStateAtItsStartWhileEntriesAreApplied
   }
 }
 
-TEST_F(PartitionStateTest, CopyOfARequestDoesNotRecreateADeletedArenaAfterASnapshot) {
+TEST_F(PartitionStateTest, CopyOfAVersion2RequestDoesNotRecreateADeletedArenaAfterASnapshot) {
   pb::SequencerEntry creations;
   creations.add_records()->mutable_creation()->mutable_properties()->set_idempotency_key("a");
   pb::ArenaRecord& restored = *creations.add_records()->mutable_restored_record();

@@ -1,4 +1,4 @@
-#include "roles/gateway/jobs/arena_requester.hpp"
+#include "cluster/directory/arena_requester.hpp"
 
 #include "base/coverage.hpp"
 
@@ -9,6 +9,7 @@ constexpr Duration kRetryDelay = 50ms;
 /// A larger request takes the bulk lane, so that commands pass it.
 constexpr size_t kLiveRequestBytesMax = 4 << 10;
 
+/// A change of the owner directory alone has no effect that a client sees.
 bool changes_state(const pb::ArenaRequest& request) {
   return request.has_create() || request.has_deletion() || request.has_change_access() ||
          request.has_restore() || request.has_upload_blob() || request.has_save_experiment() ||
@@ -20,26 +21,45 @@ bool changes_state(const pb::ArenaRequest& request) {
 ArenaRequester::ArenaRequester(Environment& environment, PeerNetwork& network,
                                ClusterClient& cluster)
     : environment_(environment), network_(network), cluster_(cluster) {
-  network_.add_handler(Channel::kArena, *this);
+  network_.add_handler(is_sequencer() ? Channel::kDirectory : Channel::kArena, *this);
   cluster_.add_observer(*this);
   environment_.add_poller(*this);
 }
 
 void ArenaRequester::send_request(PartitionId partition_id, pb::ArenaRequest request,
                                   Callback callback) {
+  add_request(partition_id, {.request = std::move(request), .callback = std::move(callback)});
+}
+
+void ArenaRequester::send_home_request(std::string_view owner, pb::ArenaRequest request,
+                                       Callback callback) {
+  const OwnerSlot slot = get_owner_slot(owner);
+  add_request(get_home_partition(slot, cluster_.get_map().partitions_size()),
+              {.request = std::move(request), .callback = std::move(callback), .owner_slot = slot});
+}
+
+void ArenaRequester::add_request(PartitionId partition_id, Pending pending) {
   if (pending_.size() >= kPendingCountMax) {
-    callback(make_error(ErrorCode::kOverloaded,
-                        "the gateway has its maximum of {} pending requests", kPendingCountMax));
+    pending.callback(make_error(ErrorCode::kOverloaded,
+                                "the gateway has its maximum of {} pending requests",
+                                kPendingCountMax));
     return;
   }
-  request.set_request_id(++last_request_id_);
-  request.set_partition_id(partition_id.value);
-  if (request.has_create() || request.has_restore() || request.has_save_experiment()) {
-    request.set_creation_nonce(environment_.generate_random());
+  pending.request.set_request_id(++last_request_id_);
+  pending.request.set_partition_id(partition_id.value);
+  pending.request.set_is_from_sequencer(is_sequencer());
+  pending.deadline = environment_.get_time() + kTimeout;
+  send_to_leader(pending_[last_request_id_] = std::move(pending));
+}
+
+PartitionId ArenaRequester::get_next_home(OwnerSlot slot, PartitionId refusing_id) const {
+  for (PartitionId home_id = refusing_id; home_id.value > 1;) {
+    home_id = get_home_partition(slot, home_id.value - 1);
+    if (cluster_.find_leader(home_id)) {
+      return home_id;
+    }
   }
-  send_to_leader(pending_[last_request_id_] = {.request = std::move(request),
-                                               .callback = std::move(callback),
-                                               .deadline = environment_.get_time() + kTimeout});
+  return get_home_partition(slot, cluster_.get_map().partitions_size());
 }
 
 void ArenaRequester::send_to_leader(Pending& pending) {
@@ -70,6 +90,10 @@ void ArenaRequester::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVi
     record_coverage("gateway.request_retried");
     pending.node_id.reset();
     pending.refusal_message = response.error_message();
+    if (pending.owner_slot) {
+      pending.request.set_partition_id(
+          get_next_home(*pending.owner_slot, {pending.request.partition_id()}).value);
+    }
     next_retry_time_ = std::min(next_retry_time_, environment_.get_time() + kRetryDelay);
     return;
   }
@@ -98,7 +122,10 @@ Instant ArenaRequester::poll() {
       pending.callback(make_error(
           ErrorCode::kTimeout, "partition_id={} did not answer; the request may have taken effect",
           request.partition_id()));
-    } else if (request.has_offline_students() && !pending.refusal_message.empty()) {
+    } else if (!pending.refusal_message.empty() &&
+               (request.has_offline_students() ||
+                ((request.has_describe() || pending.owner_slot) &&
+                 cluster_.find_leader({request.partition_id()})))) {
       pending.callback(make_error(ErrorCode::kUnavailable, "{}", pending.refusal_message));
     } else {
       pending.callback(make_error(ErrorCode::kNoQuorum, "partition_id={} has no responsive leader",

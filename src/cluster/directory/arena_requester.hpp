@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cluster/cluster_client.hpp"
+#include "history/records/owner_homes.hpp"
 #include "proto/arena.pb.h"
 
 namespace tickarena {
@@ -23,6 +24,9 @@ class ArenaRequester final : private PeerHandler, private ClusterObserver, priva
   /// kNoQuorum if the request has certainly changed nothing, and otherwise kTimeout.
   /// kOverloaded also means that it has changed nothing.
   void send_request(PartitionId partition_id, pb::ArenaRequest request, Callback callback);
+  /// As send_request(), to the home partition of `owner`. After a refusal it tries the owner's
+  /// earlier homes in turn, since one of those serves until an added partition takes over.
+  void send_home_request(std::string_view owner, pb::ArenaRequest request, Callback callback);
 
  private:
   struct Pending {
@@ -35,12 +39,19 @@ class ArenaRequester final : private PeerHandler, private ClusterObserver, priva
     int sent_count = 0;
     /// Of the newest refusal after which the request is repeated.
     std::string refusal_message;
+    /// Set by send_home_request().
+    std::optional<OwnerSlot> owner_slot;
   };
 
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
   void on_leader_changed(PartitionId partition_id) override;
   Instant poll() override;
 
+  void add_request(PartitionId partition_id, Pending pending);
+  [[nodiscard]] PartitionId get_next_home(OwnerSlot slot, PartitionId refusing_id) const;
+  [[nodiscard]] bool is_sequencer() const {
+    return cluster_.get_description().role() == pb::NODE_ROLE_SEQUENCER;
+  }
   void send_to_leader(Pending& pending);
 
   Environment& environment_;
