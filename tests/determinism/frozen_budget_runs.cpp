@@ -40,7 +40,7 @@ void add_overlapping_crowd(Engine& engine) {
   add_grid(engine, {.shape = make_circle(to_fixed(0.45))}, 40, 40, to_fixed(0.1, 0.1));
 }
 
-/// Exceeds the limits on swept contacts and imminent impacts.
+/// Exceeds the limit on swept contacts.
 void add_spinning_gas(Engine& engine) {
   add_grid(engine,
            {.shape = make_box(to_fixed(0.15), to_fixed(0.1)),
@@ -151,6 +151,76 @@ void add_welded_beam(Engine& engine) {
   add_chain(engine, {}, 400, JointType::kWeld);
 }
 
+/// Exceeds the rows of a direct solution of one impact.
+void add_struck_beam(Engine& engine) {
+  add_welded_beam(engine);
+  add_body(engine, {.shape = make_circle(to_fixed(0.2)),
+                    .position = to_fixed(100, 0.32),
+                    .velocity = to_fixed(0, -10),
+                    .density = kDensityMax,
+                    .restitution = to_fixed(0.8)});
+}
+
+/// Exhausts the budgets of a factorization and of a block of joints: 16 welds on one body give a
+/// dense matrix.
+void add_welded_stars(Engine& engine) {
+  for (int star_index = 0; star_index < 30; ++star_index) {
+    const Vector2 center{star_index * to_fixed(10), 0};
+    const Shape ball = make_circle(to_fixed(0.1));
+    const BodyId hub_id =
+        add_body(engine, {.shape = ball, .position = center, .angular_velocity = to_fixed(20)});
+    for (uint32_t index = 0; index < kJointsPerBodyMax; ++index) {
+      const Vector2 offset = rotate({kFixedOne, 0}, compute_rotation(index * (kQuarterTurn / 4)));
+      std::ignore = engine.create_joint(
+          {.type = JointType::kWeld,
+           .body_a = hub_id,
+           .body_b = add_body(engine, {.shape = ball, .position = center + offset}),
+           .anchor_a = offset});
+    }
+  }
+}
+
+/// Exceeds the limit on imminent impacts: each gap closes just after the first substep.
+void add_cradles(Engine& engine) {
+  BodyDefinition ball{.shape = make_circle(to_fixed(0.125)), .restitution = kFixedOne};
+  add_grid(engine, ball, 1, 1200, to_fixed(0, 0.375));
+  ball.position.x = to_fixed(-0.26294);
+  ball.velocity.x = to_fixed(3);
+  add_grid(engine, ball, 1, 1200, to_fixed(0, 0.375));
+  ball.position.x -= to_fixed(0.25);
+  ball.velocity.x = to_fixed(6);
+  add_grid(engine, ball, 1, 30, to_fixed(0, 15));
+}
+
+/// Exhausts the rows for contacts of uneven masses.
+void add_loaded_crates(Engine& engine) {
+  add_gliders(engine);
+  add_grid(engine,
+           {.shape = make_box(to_fixed(0.1), to_fixed(0.1)),
+            .position = to_fixed(0, 0.3),
+            .density = kDensityMax},
+           200, 1, to_fixed(0.5, 0));
+}
+
+/// Reaches the maximum budget of a mechanism without joints.
+void add_tall_column(Engine& engine) {
+  add_body(engine, {BodyType::kStatic, make_box(kFixedOne, kFixedOne), to_fixed(0, -1)});
+  add_grid(engine,
+           {.shape = make_box(to_fixed(0.5), to_fixed(0.125)), .position = to_fixed(0, 0.125)}, 1,
+           300, to_fixed(0, 0.25));
+}
+
+/// Exhausts the search for the pairs of a body that an impact has sped up.
+void add_bullets_before_crowd(Engine& engine) {
+  BodyDefinition ball{.shape = make_circle(to_fixed(0.05)), .restitution = kFixedOne};
+  add_grid(engine, {BodyType::kStatic, ball.shape, to_fixed(0.4, 0)}, 10, 200,
+           to_fixed(0.04, 0.02));
+  add_grid(engine, ball, 1, 30, to_fixed(0, 0.125));
+  ball.position.x = to_fixed(-0.11);
+  ball.velocity.x = to_fixed(55);
+  add_grid(engine, ball, 1, 30, to_fixed(0, 0.125));
+}
+
 constexpr auto kBudgetRuns = std::to_array<BudgetRun>({
     {"overlapping_crowd",
      {},
@@ -207,6 +277,32 @@ constexpr auto kBudgetRuns = std::to_array<BudgetRun>({
      add_welded_beam,
      3,
      {0xdefa094cc9388375, 0x9d6ad1c9673e4fae, 0x1c658e00a85f5570}},
+    {"struck_beam",
+     {},
+     add_struck_beam,
+     2,
+     {0xcf0df34aa37fc031, 0xfad678586923b60b, 0x334cd265a32f7ba9}},
+    {"welded_stars",
+     {},
+     add_welded_stars,
+     2,
+     {0xd667486fb88bc5ca, 0xca4f9070a307c6f9, 0xe2949ced692b63da}},
+    {"cradles", {}, add_cradles, 2, {0xec4cbe498774c3f3, 0x429e7f20bab6ec2e, 0x300f9ee4285a1c4f}},
+    {"loaded_crates",
+     kSideView,
+     add_loaded_crates,
+     2,
+     {0xb22cb7913ed1ac9e, 0xa6d4fc8a517cd51e, 0x798c5d9a465dd0d1}},
+    {"tall_column",
+     kSideView,
+     add_tall_column,
+     2,
+     {0xfb6c168b0b73cf70, 0xdbacfd05bc96b496, 0x0f45582849670488}},
+    {"bullets_before_crowd",
+     {},
+     add_bullets_before_crowd,
+     2,
+     {0xa1cc2f9d7788bd11, 0x111d18eebe1a4103, 0x3a53dcbcf95dc8b4}},
 });
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Commands, scenes and checkpoints. Whatever a parser accepts also has to run.
 #include "fuzz/fuzz_target.hpp"
 #include "fuzz/seed_arenas.hpp"
+#include "simulation/formats/engine_upgrade.hpp"
 #include "simulation/replay/logged_ticks.hpp"
 #include "simulation/scene/generators.hpp"
 #include "simulation/scene/scene_document.hpp"
@@ -79,6 +80,7 @@ class ViewedArena {
 void check_producer(FrameProducer producer) {
   const world::World& world = producer.get_world();
   const bool is_small = world.get_engine().get_body_index_limit() <= kSmallWorldBodyCountMax;
+  const bool is_frozen = world.get_engine().get_version() <= world::kNewestFrozenVersion;
   const uint64_t seed = world.get_hash();
   static const uint64_t other_arena_hash = step_other_arena();
   ViewedArena arena(std::move(producer));
@@ -86,6 +88,11 @@ void check_producer(FrameProducer producer) {
   TICKARENA_ASSERT_EQ(step_other_arena(), other_arena_hash);
   arena.run_random_ticks(is_small ? 5 : 0, seed);
   arena.check_successor();
+  if (is_frozen) {
+    const Bytes upgrade = world::encode_engine_upgrade(physics::kNewestEngineVersion);
+    arena.run_tick(std::array{world::TickCommand{.data = upgrade}});
+    arena.check_successor();
+  }
 }
 
 /// Returns false if `scene_bytes` is neither a valid scene nor a valid checkpoint.
@@ -162,7 +169,10 @@ bool run_scene_document(ByteView input) {
 std::vector<Bytes> make_scene_seeds() {
   std::vector<Bytes> seeds;
   for (const RecordedArena& arena : record_seed_arenas(0)) {
-    seeds.push_back(arena.get_scene());
+    world::Scene scene = world::decode_scene(arena.get_scene()).value();
+    for (; scene.engine_version >= physics::kOldestEngineVersion; --scene.engine_version) {
+      seeds.push_back(world::encode_scene(scene));
+    }
   }
   return seeds;
 }
@@ -182,6 +192,13 @@ std::vector<Bytes> make_checkpoint_seeds() {
     for (const RecordedArena& arena : record_seed_arenas(tick_count)) {
       arena.get_producer().get_world().save(seeds.emplace_back());
     }
+  }
+  for (const Bytes& scene : make_scene_seeds()) {
+    World world = World::create(scene).value();
+    while (world.get_tick().value < 20) {
+      world.run_tick({});
+    }
+    world.save(seeds.emplace_back());
   }
   World crowded_world = World::create(make_crowded_scene(8)).value();
   crowded_world.run_tick({});
