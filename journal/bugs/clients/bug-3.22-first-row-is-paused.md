@@ -9,3 +9,5 @@
 - **Cost.** One byte per checkpoint.
 - **Limit.** Checkpoints of versions 1 and 2 must keep their bytes, so their row is still wrong
   (`EngineUpgrade.OlderCheckpointOfASingleStepIsNotMeasuredAsPaused`, expected to fail).
+
+**Fixed** for versions 1 and 2 by reporting the value as unknown (world-version-4.md).

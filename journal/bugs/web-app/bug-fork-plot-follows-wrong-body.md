@@ -12,3 +12,5 @@
   swapped. In its 10 scenes, the earlier code was right in 10 and the attempt in 2, so it was undone.
 - **Test.** "a fork's CSV follows one of several equal bodies through a reset" in tests/e2e/web_recording.test.js is expected to fail.
 - **Cost:** none.
+
+**Fixed** by engine version 4, which records the scene's first id (world-version-4.md).

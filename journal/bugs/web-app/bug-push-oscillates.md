@@ -13,3 +13,5 @@
 **Second attempt, undone.** a72adad9 pushed at once and lowered the force when the masses arrived. Crates of density 0.1 to 5 settled
 within 2 s, but with a 1 s response they first swung by 6 to 15 m. An independent review showed that the requests of 200 students got a
 teacher's save refused with `rate_limited` in 3 of 6 bursts, and that a loaded tray stopped 0.83 m from the pointer instead of 0.29 m.
+
+**Fixed** by the `drag` command of engine version 4 (world-version-4.md).
