@@ -414,8 +414,16 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
     EXPECT_EQ(cluster.replay_experiments(), expected_replays);
     cluster.nodes->stop();
 
+    {
+      const StorageCluster target;
+      run_json_command({"log", "export", cluster.get_path("cluster/sequencer-1/data"),
+                        target.get_path("export")});
+      target.run_json({"restore", target.get_path("export")});
+      EXPECT_EQ(target.replay_experiments(), expected_replays);
+    }
     const StorageCluster target;
-    target.run_json({"restore", cluster.get_path("backup")});
+    target.run_json(
+        {"restore", cluster.get_path("backup"), "--attest-complete", "--origin=this-cluster"});
     EXPECT_EQ(target.replay_experiments(), expected_replays);
     const Json imported = target.run_json({"experiment", "import", release / "lesson.experiment"});
     EXPECT_EQ(target.run_json({"replay", imported.at("source")}),

@@ -5,6 +5,8 @@ import tarfile
 
 from fixture import REPOSITORY, ClusterTest, wait_until
 
+OWN_COMPLETE_BACKUP = "--attest-complete", "--origin", "this-cluster"
+
 
 def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}

@@ -65,7 +65,7 @@ class GuestLinkMergeTest(BackupClusterTest):
                 await self.join(link)
 
         revocations = re.findall(r"subject=(\w+) revoked_at=(\d+)", failure)
-        self.assertEqual([subject for subject, _ in revocations], ["operator", "bob"])
+        self.assertEqual([subject for subject, _ in revocations], ["bob", "operator"])
         for subject, revoked_at in revocations:
             body = {"subject": subject, "revoked_at": int(revoked_at)}
             await self.call(self.admin, "POST", "/v1/revocations?is_restored=true", body)

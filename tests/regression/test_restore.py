@@ -6,7 +6,7 @@ import shutil
 import time
 import unittest
 
-from backup_fixture import BackupClusterTest
+from backup_fixture import OWN_COMPLETE_BACKUP, BackupClusterTest
 from client import messages
 from client.wire import Reader
 from fixture import EPOCH_ENDED, TIMEOUT_S, receive_error, wait_until
@@ -159,12 +159,18 @@ class RestoreTest(GenerationTest):
         release_directory = self.extract_first_release("release")
         await self.replace_cluster()
         for _ in range(2):
-            summary = await self.check_command("restore", release_directory)
+            summary = await self.check_command("restore", release_directory, *OWN_COMPLETE_BACKUP)
             self.assertEqual(summary["changed_ids"], [])
         await self.replace_cluster()
         await self.check_command("restore", self.backup_directory)
         for _ in range(2):
-            merged = await self.check_command("restore", release_directory, "--merge")
+            merged = await self.check_command(
+                "restore",
+                release_directory,
+                "--merge",
+                "--attest-complete",
+                "--origin=other-cluster",
+            )
             self.assertEqual(len(merged["changed_ids"]), summary["arena_count"])
         self.assertEqual(len(await self.list_arena_ids()), summary["arena_count"] + 1)
 
@@ -396,63 +402,49 @@ class MergeBesideRunningArenaTest(GenerationTest):
         self.assertEqual(self.generation, self.previous_generation)
 
 
-class ForeignBackupMergeTest(BackupClusterTest):
-    """Format 1 does not record which cluster it is from."""
+class OldBackupTest(BackupClusterTest):
+    """Format 1 has no list of its arenas, no checksum of its revocations and no identity."""
 
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
-        directory = self.extract_first_release("other_cluster")
-        arena_id = int(next(directory.glob("arenas/*")).name.split("-")[0])
-        own_token = self.cluster.sign_token(role="teacher", sub="ada", arena=arena_id)
-        await self.check_command("restore", directory, "--merge")
-        self.join_error = await self.get_error(own_token, "POST", "/v1/join")
+    async def check_refusal(self, expected_text, *arguments):
+        self.assertIn(expected_text, await self.get_failure("restore", *arguments))
+        self.assertEqual(await self.list_arena_ids(), [])
+        self.assertEqual((await self.call(self.admin, "GET", "/v1/revocations"))["revocations"], [])
 
-    @unittest.expectedFailure
-    def test_first_merged_backup_of_format_1_does_not_take_the_clusters_own_ids(self):
-        self.assertEqual(self.join_error, "not_found")
+    async def test_first_merged_backup_of_format_1_does_not_take_the_clusters_own_ids(self):
+        arguments = self.extract_first_release("other_cluster"), "--merge"
+        own_token = self.cluster.sign_token(role="teacher", sub="ada", arena=10001)
+        await self.check_refusal("--origin", *arguments)
+        await self.check_refusal("--origin", *arguments, "--attest-complete")
+        await self.check_command(
+            "restore", *arguments, "--attest-complete", "--origin=other-cluster"
+        )
+        self.assertEqual(len(await self.list_arena_ids()), 4)
+        self.assertEqual(await self.get_error(own_token, "POST", "/v1/join"), "not_found")
 
-
-class PartialFormatOneBackupTest(BackupClusterTest):
-    """Format 1 has no list of its arenas."""
-
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_copy_without_an_arena_is_not_restored_without_an_attestation(self):
         directory = self.extract_first_release("release")
         shutil.rmtree(next(directory.glob("arenas/10006-*")))
-        self.exit_code, _ = await self.cluster.run_admin_command("restore", directory)
-        self.assertCountEqual(await self.list_arena_ids(), [10001, 10002, 10003])
+        await self.check_refusal("3 arenas would be restored", directory)
+        await self.check_refusal("--attest-complete", directory, "--origin=this-cluster")
 
-    @unittest.expectedFailure
-    def test_missing_arena_is_reported(self):
-        self.assertEqual(self.exit_code, 1)
-
-
-class DamagedFormatOneRevocationTest(BackupClusterTest):
-    """Format 1 has no checksum of its revocations."""
-
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_changed_revocation_is_not_restored_without_an_attestation(self):
         directory = self.extract_first_release("release")
         content = json.dumps(
             {"revocations": [{"subject": "mallory", "revoked_at": int(time.time())}]}
         )
         (directory / "revocations.json").write_text(content.replace("mallory", "lallory"))
-        self.exit_code, _ = await self.cluster.run_admin_command("restore", directory)
-        self.assertCountEqual(await self.list_arena_ids(), [10001, 10002, 10003, 10006])
-
-    @unittest.expectedFailure
-    def test_changed_subject_is_reported(self):
-        self.assertEqual(self.exit_code, 1)
+        await self.check_refusal("a changed revocation", directory)
 
 
 class BackupCopyTest(BackupClusterTest):
     async def test_partial_copy_of_format_1_is_not_called_complete(self):
         directory = self.extract_first_release("release")
+        arguments = "restore", directory, *OWN_COMPLETE_BACKUP
         shutil.rmtree(next(directory.glob("arenas/*")))
-        self.assertIsNone((await self.check_command("restore", directory))["is_backup_complete"])
+        self.assertIsNone((await self.check_command(*arguments))["is_backup_complete"])
         for name in "arenas", "deleted":
             shutil.rmtree(directory / name, ignore_errors=True)
-        self.assertIn("partial copy", await self.get_failure("restore", directory, "--merge"))
+        self.assertIn("partial copy", await self.get_failure(*arguments, "--merge"))
 
     async def test_copy_over_an_older_copy_revives_no_deleted_arena(self):
         pruned_id, deleted_id, kept_id = await self.create_arenas(3)

@@ -3,7 +3,6 @@
 import ctypes
 import shutil
 import time
-import unittest
 
 import xxhash
 from backup_fixture import BackupClusterTest
@@ -105,7 +104,7 @@ class TrimmedHistoryTest(RecordTest):
 
 
 class MissingDigestTest(RecordTest):
-    """A known issue: releases 0.1.0 and 0.2.0 stored no digests of the blobs that they copied."""
+    """Releases 0.1.0 and 0.2.0 stored no digests of the blobs that they copied."""
 
     async def save_experiment(self, body_quota):
         async def has_verified_first_tick():
@@ -134,12 +133,18 @@ class MissingDigestTest(RecordTest):
         self.assertNotEqual(path.read_bytes(), earlier_file)
         self.remove_digest(path)
         path.write_bytes(earlier_file)
-        await self.replace_cluster()
-        self.exit_code, _ = await self.cluster.run_admin_command("restore", self.backup_directory)
 
-    @unittest.expectedFailure
-    def test_restore_refuses_a_blob_of_the_other_history(self):
-        self.assertNotEqual(self.exit_code, 0)
+    async def test_restore_refuses_a_blob_of_the_other_history(self):
+        await self.replace_cluster()
+        self.assertIn("--attest-complete", await self.get_failure("restore", self.backup_directory))
+        self.assertEqual(await self.list_arena_ids(), [])
+
+    async def test_next_backup_replaces_a_blob_of_the_other_history(self):
+        expected_replay = await self.check_command("replay", f"{self.arena_id}:1")
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        self.assertEqual(await self.check_command("replay", f"{self.arena_id}:1"), expected_replay)
 
 
 class LargeRecordTest(RecordTest):

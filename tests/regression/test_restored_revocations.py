@@ -7,7 +7,7 @@ import shutil
 import time
 from urllib.parse import urlsplit
 
-from backup_fixture import BackupClusterTest
+from backup_fixture import OWN_COMPLETE_BACKUP, BackupClusterTest
 
 
 async def read_http_message(reader):
@@ -18,9 +18,10 @@ async def read_http_message(reader):
 
 class RestoredRevocationTest(BackupClusterTest):
     def extract_backup(self, revocations):
+        """Returns the arguments of its restore."""
         directory = self.extract_first_release("release")
         (directory / "revocations.json").write_text(json.dumps({"revocations": revocations}))
-        return directory
+        return directory, *OWN_COMPLETE_BACKUP
 
     async def start_proxy(self, bodies):
         """Omits `is_restored`, which earlier gateways ignore. Appends revocations to `bodies`."""
@@ -49,7 +50,7 @@ class RestoredRevocationTest(BackupClusterTest):
 
     async def test_lowered_revocation_time_restores_no_arena(self):
         revocation = {"subject": "mallory", "revoked_at": int(time.time()) + 3600}
-        arguments = "restore", self.extract_backup([revocation]), "--token", self.admin
+        arguments = "restore", *self.extract_backup([revocation]), "--token", self.admin
         url = await self.start_proxy([])
         for _ in range(2):
             exit_code, output = await self.cluster.run_command(*arguments, "--url", url)
@@ -64,7 +65,7 @@ class RestoredRevocationTest(BackupClusterTest):
             for suffix in ("-reinstated", "")
         ][1:]
         expected = records[:1]
-        arguments, bodies = ("restore", self.extract_backup(records), "--token", self.admin), []
+        arguments, bodies = ("restore", *self.extract_backup(records), "--token", self.admin), []
         url = await self.start_proxy(bodies)
         exit_code, output = await self.cluster.run_command(*arguments, "--url", url)
         self.assertEqual((exit_code, bodies), (0, expected), output)
@@ -91,9 +92,9 @@ class RestoredRevocationTest(BackupClusterTest):
         issued_at = int(time.time()) + 55
         token = self.cluster.sign_token(role="teacher", sub="mallory", arena=10001, iat=issued_at)
         expected = [{"subject": "mallory", "revoked_at": issued_at + 3600}]
-        directory = self.extract_backup(expected)
+        arguments = self.extract_backup(expected)
         for _ in range(2):
-            summary = await self.check_command("restore", directory)
+            summary = await self.check_command("restore", *arguments)
             self.assertEqual(summary["arena_count"], 4)
             self.assertEqual(await self.get_error(token, "POST", "/v1/join"), "token_revoked")
             listing = await self.call(self.admin, "GET", "/v1/revocations")
@@ -108,7 +109,7 @@ class RestoredRevocationTest(BackupClusterTest):
 
     async def test_revocation_of_the_restores_own_token_restores_no_arena(self):
         revocation = {"subject": "checker", "revoked_at": int(time.time()) + 3600}
-        failure = await self.get_failure("restore", self.extract_backup([revocation]))
+        failure = await self.get_failure("restore", *self.extract_backup([revocation]))
         self.assertRegex(failure, "revokes this command's token.* clock")
         self.admin = self.cluster.sign_token(role="admin", sub="other")
         self.assertEqual(await self.list_arena_ids(), [])
@@ -116,7 +117,7 @@ class RestoredRevocationTest(BackupClusterTest):
     async def test_restore_with_the_token_key_outlasts_a_revocation_of_admin(self):
         revocation = {"subject": "admin", "revoked_at": int(time.time()) + 3600}
         config_file = self.cluster.get_configuration_path(self.cluster.gateways[0])
-        arguments = "restore", self.extract_backup([revocation]), "--config", config_file
+        arguments = "restore", *self.extract_backup([revocation]), "--config", config_file
         exit_code, summary = await self.cluster.run_command(*arguments)
         self.assertEqual((exit_code, summary.get("arena_count")), (0, 4), summary)
         token = self.cluster.sign_token(role="admin", sub="admin", iat=int(time.time()))
@@ -141,5 +142,7 @@ class RestoredRevocationTest(BackupClusterTest):
         await self.check_command("backup", new_directory)
         for directory in directories:
             shutil.copy(new_directory / "revocations.json", directory)
-            await self.cluster.run_admin_command("restore", directory, "--merge")
+            await self.cluster.run_admin_command(
+                "restore", directory, "--merge", *OWN_COMPLETE_BACKUP
+            )
         self.assertEqual(len(await self.list_arena_ids()), 5)

@@ -2,25 +2,28 @@
 
 import unittest
 
-from backup_fixture import BackupClusterTest
+from backup_fixture import OWN_COMPLETE_BACKUP, BackupClusterTest
 
 SEQUENTIAL_ID = 10001
 
 
 class SecondRestoreTest(BackupClusterTest):
     async def test_copy_with_a_random_id_does_not_prove_the_backups_origin(self):
-        await self.check_command("restore", self.extract_first_release("release"))
+        await self.check_command(
+            "restore", self.extract_first_release("release"), *OWN_COMPLETE_BACKUP
+        )
         (random_id,) = await self.create_arenas(1)
         await self.check_command("backup", self.backup_directory)
         await self.replace_cluster()
 
-        async def restore_both_arenas():
+        async def restore_both_arenas(origin):
             arguments = "restore", self.backup_directory, "--arena"
             await self.check_command(*arguments, random_id)
-            summary = await self.check_command(*arguments, SEQUENTIAL_ID)
+            self.assertIn("--origin", await self.get_failure(*arguments, SEQUENTIAL_ID))
+            summary = await self.check_command(*arguments, SEQUENTIAL_ID, "--origin", origin)
             return [change["old_id"] for change in summary["changed_ids"]]
 
-        self.assertEqual(await restore_both_arenas(), [])
+        self.assertEqual(await restore_both_arenas("this-cluster"), [])
 
         await self.replace_cluster()
         await self.create_arenas(1)
@@ -28,7 +31,7 @@ class SecondRestoreTest(BackupClusterTest):
         await self.check_command("backup", local_directory)
         await self.replace_cluster()
         await self.check_command("restore", local_directory)
-        self.assertEqual(await restore_both_arenas(), [SEQUENTIAL_ID])
+        self.assertEqual(await restore_both_arenas("other-cluster"), [SEQUENTIAL_ID])
         local_token = self.cluster.sign_token(role="teacher", sub="ada", arena=SEQUENTIAL_ID)
         self.assertEqual(await self.get_error(local_token, "POST", "/v1/join"), "not_found")
 

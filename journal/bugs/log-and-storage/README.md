@@ -51,3 +51,4 @@ Consensus, recovery, upgrades, blobs and disks.
 - [A second forced survivor ended the generation that served](bug-unlinked-forced-survivors.md)
 - [A member that crashed before its first write counted as wiped](bug-unsynced-disk-id-counts-as-wiped.md)
 - [An upgrade from 0.1.0 took the cluster's own disks for foreign ones](bug-upgrade-without-known-commit.md)
+- [The scrub read the page cache](bug-scrub-reads-page-cache.md)

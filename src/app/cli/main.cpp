@@ -15,6 +15,7 @@
 #include "app/cli/json_api.hpp"
 #include "app/cli/key_commands.hpp"
 #include "app/cli/log_commands.hpp"
+#include "app/cli/log_export_command.hpp"
 #include "app/cli/migrate_command.hpp"
 #include "app/cli/node_command.hpp"
 #include "app/cli/replay_command.hpp"
@@ -431,6 +432,16 @@ class CommandLine {
                                  [this] { return dump_data_directory(storage_); });
     dump.add_option("directory", storage_.directory, "The sequencer's data directory")->required();
     dump.add_option("--partition", storage_.partition_id, "Default: all");
+    CLI::App& export_log =
+        add_command(log, "export", "Write the arenas of a stopped or quarantined log into a backup",
+                    [this] { return run_log_export(storage_, path_, prints_json_); });
+    export_log
+        .add_option("directory", storage_.directory,
+                    "A data directory, or its quarantine/lost-PARTITION-N")
+        ->required();
+    export_log.add_option("backup", path_, "An empty directory, for `restore`")->required();
+    export_log.add_option("--partition", storage_.partition_id, "Default: all");
+    add_json_flag(export_log);
     CLI::App& declare = add_log_command(
         "declare-lost", "Resume partitions whose recovery waits for lost sequencers; may lose data",
         [this] { return declare_lost(config_file_, recovery_, prints_json_); });
@@ -523,6 +534,12 @@ class CommandLine {
                         [this](ApiClient& client) { return restore_backup(client); });
     restore.add_option("directory", storage_.directory, "Written by `backup`")->required();
     restore.add_flag("--merge", storage_.merges, "Accept a cluster that has other arenas");
+    restore.add_flag("--attest-complete", storage_.is_attested_complete,
+                     "State that a backup of release 0.1.0 or 0.2.0 is whole and unchanged");
+    restore
+        .add_option("--origin", storage_.origin,
+                    "Whose arena ids of those releases these are; another cluster's are replaced")
+        ->check(CLI::IsMember({"this-cluster", "other-cluster"}));
     restore
         .add_option("--arena", storage_.arena_ids,
                     "Restore only this arena, even a deleted one; may be repeated")

@@ -141,9 +141,15 @@ Result<void> run_backup(ApiClient& client, const StorageOptions& options, bool p
 }
 
 Result<void> run_restore(ApiClient& client, const StorageOptions& options, bool prints_json) {
+  RestoreOptions restore_options{.merges = options.merges,
+                                 .arena_ids = options.arena_ids,
+                                 .is_attested_complete = options.is_attested_complete};
+  if (!options.origin.empty()) {
+    restore_options.origin =
+        options.origin == "this-cluster" ? BackupOrigin::kThisCluster : BackupOrigin::kOtherCluster;
+  }
   const Result<RestoreSummary> summary =
-      restore_cluster(client, options.directory, {options.merges, options.arena_ids},
-                      make_observer(ProgressLine()));
+      restore_cluster(client, options.directory, restore_options, make_observer(ProgressLine()));
   TICKARENA_RETURN_IF_ERROR(summary);
   Json result = {{"arena_count", summary->arena_count},
                  {"experiment_count", summary->experiment_count},
@@ -151,11 +157,6 @@ Result<void> run_restore(ApiClient& client, const StorageOptions& options, bool 
                  {"is_backup_complete", summary->is_backup_complete}};
   if (!summary->is_copy_verified) {
     result["is_backup_complete"] = summary->is_backup_complete ? Json() : Json(false);
-  }
-  if (!summary->is_copy_verified && !prints_json) {
-    fmt::print(stderr,
-               "Note: a backup of release 0.1.0 or 0.2.0 has no manifest, so a missing arena or a "
-               "changed revocations.json cannot be detected; check both against the original\n");
   }
   Json changed_ids = Json::array();
   for (const auto& [old_id, new_id] : summary->changed_ids) {

@@ -15,6 +15,9 @@ struct StorageOptions {
   uint16_t keep_deleted_days = 30;
   bool merges = false;
   std::vector<uint64_t> arena_ids;
+  /// "this-cluster", "other-cluster" or empty.
+  std::string origin;
+  bool is_attested_complete = false;
   std::optional<uint32_t> partition_id;
   std::optional<uint64_t> first_tick;
   std::optional<uint64_t> last_tick;

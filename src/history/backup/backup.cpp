@@ -83,15 +83,16 @@ class ArenaCopier {
   [[nodiscard]] bool has_all_blobs(const pb::ArenaRecord& stored) const {
     const Names names = directory_.list_blobs(entry_).value_or(Names());
     return std::ranges::all_of(list_arena_blobs(stored), [&](const std::string& name) {
-      return std::ranges::binary_search(names, name);
+      return std::ranges::binary_search(names, name) && stored.blob_digests().contains(name);
     });
   }
 
   void add_current_names(const pb::ArenaRecord& stored) {
     for (const std::string& name : list_arena_blobs(stored)) {
+      // Releases 0.1.0 and 0.2.0 stored no digest, so their files are copied again.
       // Without a position, plan_backup() has compared the segments.
-      if (stored.lineage_position().leadership_id() != 0 ||
-          name.find(".history.") != std::string::npos) {
+      if (stored.blob_digests().contains(name) && (stored.lineage_position().leadership_id() != 0 ||
+                                                   name.find(".history.") != std::string::npos)) {
         current_names_.insert(name);
       }
     }
@@ -182,6 +183,10 @@ Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path
   // The lock precedes the listing, which another backup would otherwise overtake.
   Result<BackupDirectory> directory = BackupDirectory::open(path, /*may_create=*/true);
   TICKARENA_RETURN_IF_ERROR(directory);
+  if (directory->read_manifest().value_or(BackupManifest()).is_export) {
+    return make_error(ErrorCode::kConflict, "{} holds an exported log; use another directory",
+                      path);
+  }
   Result<BackupPlan> plan = plan_backup(client, *directory);
   TICKARENA_RETURN_IF_ERROR(plan);
   // Before any write, which may need the space. A failure is reported after the copying.

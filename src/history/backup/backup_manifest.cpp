@@ -32,6 +32,7 @@ Result<BackupManifest> decode_document(ByteView text, bool has_checksum) {
     BackupManifest manifest;
     document.value("revisions", json::object()).get_to(manifest.revisions);
     manifest.served_generation = document.value("served_generation", uint64_t{0});
+    manifest.is_export = document.value("is_export", false);
     for (const json& revocation : document.at("revocations")) {
       manifest.revocations.emplace(revocation.at("subject").get<std::string>(),
                                    revocation.at("revoked_at").get<int64_t>());
@@ -52,9 +53,10 @@ void merge_revocations(const RevocationTimes& source, RevocationTimes& destinati
 }
 
 Bytes encode_manifest(const BackupManifest& manifest) {
-  return encode_document(
-      {{"revisions", manifest.revisions}, {"served_generation", manifest.served_generation}},
-      manifest.revocations);
+  return encode_document({{"revisions", manifest.revisions},
+                          {"served_generation", manifest.served_generation},
+                          {"is_export", manifest.is_export}},
+                         manifest.revocations);
 }
 
 Result<BackupManifest> decode_manifest(ByteView text) {

@@ -23,6 +23,9 @@ struct BackupManifest {
   RevocationTimes revocations;
   /// The highest log generation that the cluster's clients have seen, which a restore exceeds.
   uint64_t served_generation = 0;
+  /// True if `log export` wrote the backup. Its arenas are restored beside all others, with new
+  /// ids.
+  bool is_export = false;
 };
 
 [[nodiscard]] Bytes encode_manifest(const BackupManifest& manifest);

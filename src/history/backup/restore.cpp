@@ -14,6 +14,7 @@
 #include "history/backup/backup_directory.hpp"
 #include "history/backup/backup_plan.hpp"
 #include "history/backup/record_comparison.hpp"
+#include "history/backup/restore_attestation.hpp"
 #include "history/backup/restore_target.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
@@ -298,7 +299,7 @@ struct Restore {
     drop_damaged_checkpoints(entry, arena);
     add_missing_digests(entry, arena);
     const std::map<std::string, Bytes> participant_frames = extract_participants(arena);
-    if (is_sequential_id(old_id) && !keeps_sequential_ids) {
+    if (manifest.is_export || (is_sequential_id(old_id) && !keeps_sequential_ids)) {
       arena.clear_arena_id();
     }
     Result<pb::ArenaDescription> restored =
@@ -349,7 +350,8 @@ struct Restore {
 
   Result<void> restore_record(ApiClient& client, const std::string& entry,
                               const pb::ArenaRecord& record, PartitionId partition_id) {
-    const pb::ArenaDescription* present = target.find_arena(entry, record);
+    const pb::ArenaDescription* present =
+        manifest.is_export ? target.find_restored_arena(entry) : target.find_arena(entry, record);
     const Result<bool> is_current =
         present == nullptr ? true : has_content(client, *present, entry, record);
     TICKARENA_RETURN_IF_ERROR(is_current);
@@ -441,7 +443,7 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   Restore restore{.directory = *directory,
                   .target = target,
                   .on_progress = on_progress,
-                  .keeps_sequential_ids = !target.has_other_origin(*all_entries),
+                  .keeps_sequential_ids = options.origin != BackupOrigin::kOtherCluster,
                   .summary = {.is_backup_complete = directory->is_complete()}};
   TICKARENA_RETURN_IF_ERROR(restore.read_manifest());
   if (!options.arena_ids.empty()) {
@@ -451,7 +453,7 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
     for (const std::string& entry : *entries) {
       restore.manifest.revisions[entry] = 0;
     }
-  } else if (!options.merges) {
+  } else if (!options.merges && !restore.manifest.is_export) {
     TICKARENA_RETURN_IF_ERROR(target.check_is_empty(*entries));
   }
   restore.report_missing_entries(*all_entries);
@@ -460,6 +462,9 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
     restore.add_error(
         {ErrorCode::kNotFound,
          "this backup has neither an arena nor a manifest; it may be a partial copy"});
+  }
+  if (!restore.manifest.is_export) {
+    TICKARENA_RETURN_IF_ERROR(check_attestations(*directory, target, *entries, options));
   }
   restore.entry_count = entries->size();
   // First, so that a revoked token never opens a restored arena.
@@ -471,7 +476,9 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
            (get_partition_id(get_blob_arena_id(entry)).value > listing->partition_count ||
             !is_deleted(client, *directory, entry));
   };
-  const bool needs_reservation = listing->arenas.empty() || std::ranges::any_of(*entries, is_lost);
+  const bool needs_reservation =
+      !restore.manifest.is_export &&
+      (listing->arenas.empty() || std::ranges::any_of(*entries, is_lost));
   const Result<uint32_t> partition_count =
       needs_reservation ? reserve_ids(client, *all_entries, listing->partition_count, *directory,
                                       restore.manifest.served_generation)

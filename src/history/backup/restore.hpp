@@ -7,11 +7,17 @@
 
 namespace tickarena {
 
+/// The operator's statement on which cluster wrote a backup.
+enum class BackupOrigin { kUnknown, kThisCluster, kOtherCluster };
+
 struct RestoreOptions {
   /// Accepts a cluster that has arenas from another source.
   bool merges = false;
   /// Restores only these, even if they were deleted before the latest backup. Implies `merges`.
   std::vector<uint64_t> arena_ids;
+  /// See check_attestations(). Another cluster's sequential arena ids are replaced.
+  BackupOrigin origin = BackupOrigin::kUnknown;
+  bool is_attested_complete = false;
 };
 
 struct RestoreSummary {

@@ -99,33 +99,29 @@ Result<void> RestoreTarget::check_foreign_revocations(
     if (const pb::ArenaDescription* copy = find_copy(entry)) {
       other_arenas.erase({copy->arena_id()});
     }
-    if (const auto arena = arenas_.find(get_blob_arena_id(entry));
-        arena != arenas_.end() &&
-        BackupDirectory::is_entry_of_any_generation(entry, *arena->second)) {
-      // A restore draws a new history id, so only the backup's own cluster has this one.
+    if (has_original(entry)) {
       return {};
     }
   }
   if (other_arenas.empty() || revocations.empty()) {
     return {};
   }
-  // Only a link's token has its creators and their `iat`, so any revocation may end it. Descending
-  // order lists the reinstatement of a key before its deletion.
+  // Only a link's token has its creators and their `iat`, so any revocation may end it.
   std::string parameters;
-  for (const auto& [subject, unix_s] : std::views::reverse(revocations)) {
+  for (const auto& [subject, unix_s] : revocations) {
     parameters += fmt::format("\n  subject={} revoked_at={}", subject, unix_s);
   }
   return make_error(ErrorCode::kConflict,
                     "this backup's revocations may end links to arena_id={}, an arena from another "
                     "source, so nothing was changed; restore into an empty cluster, or accept them "
-                    "with POST /v1/revocations?is_restored=true, in this order, and repeat the "
+                    "with POST /v1/revocations?is_restored=true and repeat the "
                     "restore:{}",
                     other_arenas.begin()->first, parameters);
 }
 
 const pb::ArenaDescription* RestoreTarget::find_copy(const std::string& entry) const {
-  if (const auto restored = restored_arenas_.find(entry); restored != restored_arenas_.end()) {
-    return restored->second;
+  if (const pb::ArenaDescription* restored = find_restored_arena(entry)) {
+    return restored;
   }
   for (auto [copy, end] = copies_.equal_range(get_blob_arena_id(entry)); copy != end; ++copy) {
     Result<pb::ArenaRecord> record = directory_.read_record(entry);
@@ -155,27 +151,15 @@ const pb::ArenaDescription* RestoreTarget::find_arena(const std::string& entry,
              : find_copy(entry);
 }
 
-bool RestoreTarget::has_other_origin(const std::vector<std::string>& entries) const {
-  bool has_copy_with_random_id = false;
-  for (const std::string& entry : entries) {
-    const auto arena = arenas_.find(get_blob_arena_id(entry));
-    if (arena == arenas_.end()) {
-      continue;
-    }
-    const bool is_copy = get_source_entry(*arena->second) == entry;
-    if (BackupDirectory::is_entry_of_any_generation(entry, *arena->second) ||
-        (is_copy && is_sequential_id(arena->first))) {
-      return false;
-    }
-    has_copy_with_random_id |= is_copy;
-  }
-  // Every cluster keeps a random id, so such a copy says nothing about the other arenas' origin.
-  const std::set<std::string> names(entries.begin(), entries.end());
-  return std::ranges::any_of(arenas_, [&](const auto& arena) {
-    const std::string entry = get_source_entry(*arena.second);
-    return entry.empty() ? is_sequential_id(arena.first)
-                         : !has_copy_with_random_id || !names.contains(entry);
-  });
+const pb::ArenaDescription* RestoreTarget::find_restored_arena(const std::string& entry) const {
+  const auto restored = restored_arenas_.find(entry);
+  return restored != restored_arenas_.end() ? restored->second : nullptr;
+}
+
+bool RestoreTarget::has_original(const std::string& entry) const {
+  const auto arena = arenas_.find(get_blob_arena_id(entry));
+  return arena != arenas_.end() &&
+         BackupDirectory::is_entry_of_any_generation(entry, *arena->second);
 }
 
 bool is_copy_of_later_generation(const pb::ArenaDescription& arena, const std::string& entry,

@@ -35,9 +35,11 @@ class RestoreTarget {
   /// Returns the arena of which `record` is an earlier, equal or later state, or null.
   [[nodiscard]] const pb::ArenaDescription* find_arena(const std::string& entry,
                                                        const pb::ArenaRecord& record) const;
-  /// True if the cluster descends from another one than the backup with `entries` does. The tokens
-  /// of its deleted and lost arenas may then name the backup's sequential ids.
-  [[nodiscard]] bool has_other_origin(const std::vector<std::string>& entries) const;
+  /// Returns the arena that was restored from exactly `entry`, or null.
+  [[nodiscard]] const pb::ArenaDescription* find_restored_arena(const std::string& entry) const;
+  /// True if `entry` was copied from one of the arenas. A restore draws a new history id, so only
+  /// the backup's own cluster has that arena.
+  [[nodiscard]] bool has_original(const std::string& entry) const;
 
  private:
   /// Returns the arena that was restored from any state of the arena of `entry`, or null.

@@ -273,9 +273,8 @@ void HostedPartition::remove_member() {
   }
   store_marker();
   file_ = {file_.removal_count + 1, removal.term, removal.tombstone, nullptr, file_.log_id};
-  // No backfill may read a banned incarnation's data, so its quarantine has no valid generation.
   const uint64_t generation =
-      is_banned ? uint64_t{UINT32_MAX} + file_.removal_count : get_generation(member_->get_term());
+      is_banned ? get_banned_generation(file_.removal_count) : get_generation(member_->get_term());
   member_.reset();
   staged_.reset();
   needs_commit_record_ = is_log_oversized_ = has_log_conflict_ = false;

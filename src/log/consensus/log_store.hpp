@@ -64,6 +64,12 @@ Result<void> append_offline_batch(FileSystem& file_system, const pb::WalBatch& b
 Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,
                                   const PartitionFile& file, const StoreIdentity& identity);
 
+/// Names the blob quarantine of a member that was declared lost. It is no valid generation, because
+/// no backfill may read that data.
+[[nodiscard]] constexpr uint64_t get_banned_generation(uint32_t removal_count) {
+  return uint64_t{UINT32_MAX} + removal_count;
+}
+
 /// Writes `file` and the complete `record` durably, as the log of a data directory of their own in
 /// "quarantine". Blocks.
 Result<void> write_quarantined_log(FileSystem& file_system, const PartitionFile& file,

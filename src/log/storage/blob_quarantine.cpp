@@ -12,10 +12,6 @@ std::string get_quarantine_directory(const BlobKey& key, uint64_t generation) {
   return fmt::format("{}/{}/{}", get_quarantine_root(key.partition_id), generation, key.shard);
 }
 
-std::string get_quarantine_path(const BlobKey& key, uint64_t generation) {
-  return fmt::format("{}/{}", get_quarantine_directory(key, generation), key.name);
-}
-
 std::string get_marker_path(const BlobKey& key, uint64_t generation) {
   return get_quarantine_path(key, generation) + ".missing";
 }
@@ -95,6 +91,10 @@ void remove_duplicate(FileSystem& file_system, const std::string& path, ByteView
 
 std::string get_quarantine_root(PartitionId partition_id) {
   return fmt::format("quarantine/{}", partition_id);
+}
+
+std::string get_quarantine_path(const BlobKey& key, uint64_t generation) {
+  return fmt::format("{}/{}", get_quarantine_directory(key, generation), key.name);
 }
 
 Result<void> quarantine_blob_files(FileSystem& file_system, PartitionId partition_id,

@@ -12,6 +12,7 @@
 namespace tickarena {
 
 [[nodiscard]] std::string get_quarantine_root(PartitionId partition_id);
+[[nodiscard]] std::string get_quarantine_path(const BlobKey& key, uint64_t generation);
 
 /// Moves all blobs of the partition into the quarantine of `generation`, durably. A different
 /// file that an earlier call left under a blob's name becomes <name>.earlier-<number>.

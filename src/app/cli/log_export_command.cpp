@@ -1,0 +1,38 @@
+#include "app/cli/log_export_command.hpp"
+
+#include "app/cli/table.hpp"
+#include "app/offline/log_export.hpp"
+
+namespace tickarena::cli {
+
+Result<void> run_log_export(const StorageOptions& options, const std::string& backup_path,
+                            bool prints_json) {
+  const Result<LogExport> result = export_logs(
+      options.directory, backup_path,
+      options.partition_id ? std::optional(PartitionId{*options.partition_id}) : std::nullopt);
+  TICKARENA_RETURN_IF_ERROR(result);
+  Json arenas = Json::array();
+  for (const ExportedArena& arena : result->arenas) {
+    arenas.push_back({{"id", arena.arena_id.value},
+                      {"owner", arena.owner},
+                      {"name", arena.name},
+                      {"committed_tick", arena.committed_tick.value},
+                      {"last_tick", arena.last_tick.value}});
+  }
+  if (prints_json) {
+    fmt::print("{}\n", Json{{"arenas", arenas}, {"losses", result->losses}}.dump());
+  } else {
+    print_table(arenas, {"id", "owner", "committed_tick", "last_tick", "name"});
+    fmt::print(
+        "\nA command after committed_tick may have been acknowledged, or reported as not saved.\n");
+  }
+  if (result->losses.empty()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kCorruptData,
+      "the listed arenas were exported, but data is missing; the first of {} errors: {}",
+      result->losses.size(), result->losses[0]);
+}
+
+}  // namespace tickarena::cli

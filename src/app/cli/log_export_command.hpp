@@ -1,0 +1,12 @@
+#pragma once
+
+#include "app/cli/storage_commands.hpp"
+
+namespace tickarena::cli {
+
+/// Writes the arenas of the logs in `options.directory` into a new backup. Fails after that if the
+/// logs have lost data.
+Result<void> run_log_export(const StorageOptions& options, const std::string& backup_path,
+                            bool prints_json);
+
+}  // namespace tickarena::cli

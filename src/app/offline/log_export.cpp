@@ -1,0 +1,161 @@
+#include "app/offline/log_export.hpp"
+
+#include "app/offline/replayed_partition.hpp"
+#include "base/compression.hpp"
+#include "base/hash.hpp"
+#include "base/text_file.hpp"
+#include "history/backup/backup_directory.hpp"
+#include "history/records/history_chunk.hpp"
+#include "history/records/session_records.hpp"
+#include "log/consensus/log_store.hpp"
+#include "log/storage/blob_quarantine.hpp"
+#include "runtime/posix_file_system.hpp"
+
+namespace tickarena {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Reads a blob of the log `partition` in `source`.
+Result<Bytes> read_source_file(const fs::path& source, const raft::StoredPartition& partition,
+                               const BlobKey& key) {
+  const bool is_quarantined = source.parent_path().filename() == "quarantine";
+  const fs::path data_directory = is_quarantined ? source.parent_path().parent_path() : source;
+  // A quarantined file is deleted once the member has an identical one in its current log.
+  fs::path path = data_directory / get_blob_directory(key) / key.name;
+  for (const uint64_t generation :
+       {get_generation(partition.log.value().log.get_last().term),
+        raft::get_banned_generation(partition.file.removal_count + 1)}) {
+    if (std::error_code error;
+        is_quarantined &&
+        fs::exists(data_directory / get_quarantine_path(key, generation), error)) {
+      path = data_directory / get_quarantine_path(key, generation);
+    }
+  }
+  return read_text_file(path, SIZE_MAX);
+}
+
+/// A member may lack a checkpoint, and its current log may have another one under that name.
+void drop_unusable_checkpoints(const ReplayedPartition& partition, pb::ArenaRecord& arena) {
+  for (const auto& checkpoints : {arena.kept_checkpoints(), arena.checkpoints()}) {
+    for (const pb::CheckpointRecord& checkpoint : checkpoints) {
+      const std::string name = get_checkpoint_name({arena.arena_id()}, {checkpoint.tick()});
+      const Result<Bytes> content = partition.read_frame(name).and_then(decompress_blob);
+      if (!content || (checkpoint.digest() != 0 && hash_bytes(*content) != checkpoint.digest())) {
+        drop_checkpoint(name, arena);
+      }
+    }
+  }
+}
+
+/// Returns the record as a backup holds it. Fails if one of its blobs is unreadable.
+Result<pb::ArenaRecord> make_backup_record(const ReplayedPartition& partition, ArenaId arena_id) {
+  Result<pb::ArenaRecord> arena = partition.read_record(arena_id);
+  TICKARENA_RETURN_IF_ERROR(arena);
+  discard_sessions(*arena);
+  // A repeated creation must find the original, not this copy.
+  arena->mutable_properties()->set_idempotency_key(fmt::format("export-{}", arena_id));
+  drop_unusable_checkpoints(partition, *arena);
+  arena->clear_blob_digests();
+  // Each state of an arena is a backup entry of its own, which a restore adds beside the others.
+  arena->mutable_properties()->set_history_id(hash_bytes(arena->SerializeAsString()));
+  for (const std::string& name : list_arena_blobs(*arena)) {
+    const Result<Bytes> frame = partition.read_frame(name);
+    TICKARENA_RETURN_IF_ERROR(frame);
+    (*arena->mutable_blob_digests())[name] = hash_bytes(*frame);
+  }
+  return arena;
+}
+
+struct LogExporter {
+  fs::path source;
+  BackupDirectory backup;
+  BackupManifest manifest{.is_export = true};
+  LogExport result;
+
+  Result<void> write_arena(const ReplayedPartition& partition, const pb::ArenaRecord& arena) {
+    const std::string entry = BackupDirectory::get_entry_name(summarize_arena(arena));
+    for (const std::string& name : list_arena_blobs(arena)) {
+      TICKARENA_RETURN_IF_ERROR(partition.read_frame(name).and_then(
+          [&](const Bytes& frame) { return backup.write_blob(entry, name, frame); }));
+    }
+    manifest.revisions[entry] = get_revision(arena);
+    return backup.commit_record(entry, arena);
+  }
+
+  Result<void> export_partition(PartitionId partition_id, const raft::StoredPartition& stored) {
+    const raft::RaftLog& log = stored.log.value().log;
+    if (const LogIndex index = stored.log.value().committed.index; index > log.get_last_index()) {
+      result.losses.push_back(fmt::format(
+          "the log of partition_id={} is damaged after index={}, and had committed index={}",
+          partition_id, log.get_last_index(), index));
+    }
+    ReplayedPartition partition(partition_id, log, [&](const BlobKey& key) {
+      return read_source_file(source, stored, key);
+    });
+    TICKARENA_RETURN_IF_ERROR(partition.replay_through(log.get_commit_index()));
+    std::map<ArenaId, Tick> committed_ticks;
+    for (const pb::ArenaDescription& arena : partition.list_arenas()) {
+      committed_ticks[{arena.arena_id()}] = {arena.committed_tick()};
+    }
+    TICKARENA_RETURN_IF_ERROR(partition.replay_through(log.get_last_index()));
+    for (const pb::ArenaDescription& arena : partition.list_arenas()) {
+      const ArenaId arena_id{arena.arena_id()};
+      const Result<pb::ArenaRecord> record = make_backup_record(partition, arena_id);
+      if (!record) {
+        result.losses.push_back(fmt::format("arena_id={}: {}", arena_id, record.error().message));
+        continue;
+      }
+      TICKARENA_RETURN_IF_ERROR(write_arena(partition, *record));
+      result.arenas.push_back({arena_id,
+                               arena.owner(),
+                               arena.name(),
+                               {arena.committed_tick()},
+                               committed_ticks[arena_id]});
+    }
+    return {};
+  }
+};
+
+}  // namespace
+
+Result<LogExport> export_logs(const fs::path& source, const std::string& backup_path,
+                              std::optional<PartitionId> partition_id) {
+  if (std::error_code error; !fs::is_directory(source / "log", error)) {
+    return make_error(
+        ErrorCode::kNotFound,
+        "{} is neither a sequencer's data directory nor its quarantine/lost-PARTITION-N",
+        source.string());
+  }
+  const auto file_system = open_data_directory(source);
+  TICKARENA_RETURN_IF_ERROR(file_system);
+  auto partitions = raft::read_stored_partitions(**file_system);
+  TICKARENA_RETURN_IF_ERROR(partitions);
+  std::erase_if(*partitions, [&](const auto& entry) {
+    return !entry.second.log || entry.first == kControllerPartitionId ||
+           partition_id.value_or(entry.first) != entry.first;
+  });
+  if (partitions->empty()) {
+    return make_error(
+        ErrorCode::kNotFound, "{} has no log of {}", source.string(),
+        partition_id ? fmt::format("partition_id={}", *partition_id) : "an arena partition");
+  }
+  Result<BackupDirectory> backup = BackupDirectory::open(backup_path, /*may_create=*/true);
+  TICKARENA_RETURN_IF_ERROR(backup);
+  if (const auto manifest = backup->read_manifest();
+      manifest || manifest.error().code != ErrorCode::kNotFound || backup->is_complete()) {
+    return make_error(ErrorCode::kConflict, "{} holds a backup already; use an empty directory",
+                      backup_path);
+  }
+  LogExporter exporter{fs::canonical(source), std::move(*backup)};
+  // A restore must recognize an interrupted export too.
+  TICKARENA_RETURN_IF_ERROR(exporter.backup.write_manifest(exporter.manifest));
+  for (const auto& [id, partition] : *partitions) {
+    TICKARENA_RETURN_IF_ERROR(exporter.export_partition(id, partition));
+  }
+  TICKARENA_RETURN_IF_ERROR(exporter.backup.write_manifest(exporter.manifest));
+  TICKARENA_RETURN_IF_ERROR(exporter.backup.set_complete(exporter.result.losses.empty()));
+  return std::move(exporter.result);
+}
+
+}  // namespace tickarena
