@@ -10,11 +10,6 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kReportInterval = 250ms;
-/// Long enough that a failover or a burst of joins does not count as saturation.
-constexpr Duration kUtilizationTimeConstant = 10s;
-constexpr Duration kRequestTimeout = 3s;
-/// A further request to the controller fails with kOverloaded.
-constexpr size_t kPendingRequestCountMax = 64;
 
 pb::ClusterMessage make_stop_notice() {
   pb::ClusterMessage message;
@@ -45,9 +40,7 @@ ClusterClient::ClusterClient(Environment& environment, PeerNetwork& network,
       network_(network),
       description_(std::move(description)),
       controllers_(std::move(controllers)),
-      last_request_id_(environment.generate_random() / 2),
-      last_usage_time_(environment.get_time()),
-      last_cpu_time_(environment.get_process_usage().cpu_time) {
+      load_meter_(environment, description_.role(), kReportInterval) {
   load_.set_problem("the node is starting");
   network_.add_handler(Channel::kCluster, *this);
   environment_.add_poller(*this);
@@ -113,17 +106,15 @@ void ClusterClient::send_node_request(NodeId node_id, pb::NodeAction action,
                                       NodeRequestCallback callback) {
   pb::ControllerMessage message;
   pb::NodeRequest& request = *message.mutable_node_request();
-  request.set_request_id(++last_request_id_);
   request.set_node_id(node_id.value);
   request.set_action(action);
-  send_controller_request(message, std::move(callback));
+  send_controller_request(std::move(message), std::move(callback));
 }
 
 void ClusterClient::send_key_change(const pb::KeyChange& change, NodeRequestCallback callback) {
   pb::ControllerMessage message;
-  message.mutable_node_request()->set_request_id(++last_request_id_);
   *message.mutable_node_request()->mutable_key_change() = change;
-  send_controller_request(message, std::move(callback));
+  send_controller_request(std::move(message), std::move(callback));
 }
 
 void ClusterClient::confirm_controller(NodeRequestCallback callback) {
@@ -137,53 +128,34 @@ void ClusterClient::collect_reports(NodeRequestCallback callback) {
 void ClusterClient::send_confirmation_query(bool collects_reports, NodeRequestCallback callback) {
   pb::ControllerMessage message;
   message.mutable_partition_query()->set_collects_reports(collects_reports);
-  message.mutable_partition_query()->set_request_id(++last_request_id_);
-  send_controller_request(message, [callback = std::move(callback)](const Result<void>& result) {
-    callback(!result && result.error().code == ErrorCode::kNotFound ? Result<void>() : result);
-  });
+  send_controller_request(
+      std::move(message), [callback = std::move(callback)](const Result<void>& result) {
+        callback(!result && result.error().code == ErrorCode::kNotFound ? Result<void>() : result);
+      });
 }
 
 void ClusterClient::explain_unknown_partition(PartitionId partition_id,
                                               std::string not_found_message,
                                               std::function<void(tl::unexpected<Error>)> callback) {
   pb::ControllerMessage message;
-  message.mutable_partition_query()->set_request_id(++last_request_id_);
   message.mutable_partition_query()->set_partition_id(partition_id.value);
-  send_controller_request(message, [partition_id, not_found_message = std::move(not_found_message),
-                                    callback = std::move(callback)](const Result<void>& result) {
-    if (!result && result.error().code == ErrorCode::kNotFound) {
-      callback(make_error(ErrorCode::kNotFound, "{}", not_found_message));
-    } else {
-      callback(make_error(ErrorCode::kUnavailable, "partition_id={} is not in this node's map: {}",
-                          partition_id, result ? "the map is outdated" : result.error().message));
-    }
-  });
+  send_controller_request(
+      std::move(message), [partition_id, not_found_message = std::move(not_found_message),
+                           callback = std::move(callback)](const Result<void>& result) {
+        if (!result && result.error().code == ErrorCode::kNotFound) {
+          callback(make_error(ErrorCode::kNotFound, "{}", not_found_message));
+        } else {
+          callback(make_error(ErrorCode::kUnavailable,
+                              "partition_id={} is not in this node's map: {}", partition_id,
+                              result ? "the map is outdated" : result.error().message));
+        }
+      });
 }
 
-void ClusterClient::send_controller_request(const pb::ControllerMessage& message,
+void ClusterClient::send_controller_request(pb::ControllerMessage message,
                                             NodeRequestCallback callback) {
-  const std::optional<NodeId> controller_id = find_leader(kControllerPartitionId);
-  if (!controller_id) {
-    callback(make_error(ErrorCode::kNoQuorum, "the controller has no leader"));
-    return;
-  }
-  if (pending_requests_.size() >= kPendingRequestCountMax) {
-    callback(make_error(ErrorCode::kOverloaded, "{} requests to the controller are pending",
-                        pending_requests_.size()));
-    return;
-  }
-  network_.send(*controller_id, Channel::kController, message);
-  pending_requests_[last_request_id_] = {environment_.get_time() + kRequestTimeout,
-                                         std::move(callback)};
-}
-
-void ClusterClient::finish_node_request(const pb::NodeResponse& response) {
-  if (const auto pending = pending_requests_.extract(response.request_id())) {
-    pending.mapped().callback(response.error_code() == 0
-                                  ? Result<void>()
-                                  : make_error(static_cast<ErrorCode>(response.error_code()), "{}",
-                                               response.error_message()));
-  }
+  requests_.send_request(find_leader(kControllerPartitionId), std::move(message),
+                         std::move(callback));
 }
 
 void ClusterClient::announce_leadership(PartitionId partition_id, Term term, bool is_leader,
@@ -349,7 +321,7 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
   } else if (parsed.has_responsive_nodes()) {
     responsive_nodes_[node_id] = parsed.responsive_nodes();
   } else if (parsed.has_node_response()) {
-    finish_node_request(parsed.node_response());
+    requests_.finish_request(parsed.node_response());
   } else if (parsed.has_term_end_query()) {
     if (const pb::TermEnd* term_end = term_ends_.find_term_end(parsed.term_end_query())) {
       pb::ClusterMessage answer;
@@ -374,45 +346,15 @@ Instant ClusterClient::poll() {
     send_report(now);
     publish_responsive_nodes();
   }
-  while (!pending_requests_.empty() && now >= pending_requests_.begin()->second.deadline) {
-    pending_requests_.extract(pending_requests_.begin())
-        .mapped()
-        .callback(make_error(ErrorCode::kTimeout, "the controller did not answer within {} ms",
-                             to_milliseconds(kRequestTimeout)));
-  }
+  requests_.expire_requests(now);
   return next_report_time_;
 }
 
 void ClusterClient::send_report(Instant now) {
-  const ProcessUsage usage = environment_.get_process_usage();
-  if (now - last_usage_time_ >= kReportInterval) {
-    busy_core_count_ = std::chrono::duration<float>(usage.cpu_time - last_cpu_time_) /
-                       std::chrono::duration<float>(now - last_usage_time_);
-    const std::chrono::duration<float> elapsed = now - last_usage_time_;
-    const Duration loop_time =
-        usage.thread_cpu_time - last_thread_cpu_time_.value_or(usage.thread_cpu_time);
-    const float weight = elapsed / (elapsed + kUtilizationTimeConstant);
-    main_loop_utilization_ += (loop_time / elapsed - main_loop_utilization_) * weight;
-    cpu_usage_window_.add_sample(now, usage.cpu_time);
-    const Metrics& metrics = environment_.get_metrics();
-    tick_lateness_.add_samples(get_tick_ages(metrics, description_.role()), now - last_usage_time_);
-    sync_lateness_.add_samples(metrics.wal_sync, now - last_usage_time_);
-    last_thread_cpu_time_ = usage.thread_cpu_time;
-    last_usage_time_ = now;
-    last_cpu_time_ = usage.cpu_time;
-  }
   pb::ControllerMessage message;
   pb::NodeReport& report = *message.mutable_report();
   *report.mutable_description() = description_;
-  report.mutable_load()->set_core_count(usage.core_count);
-  report.mutable_load()->set_busy_core_count(busy_core_count_);
-  report.mutable_load()->set_mean_busy_core_count(cpu_usage_window_.get_mean_core_count());
-  report.mutable_load()->set_cpu_set_id(usage.cpu_set_id);
-  report.mutable_load()->set_main_loop_utilization(main_loop_utilization_);
-  report.mutable_load()->set_throttled_core_count(usage.throttled_core_count);
-  report.mutable_load()->set_memory_utilization(usage.memory_utilization);
-  report.mutable_load()->set_late_tick_share(tick_lateness_.get_late_share());
-  report.mutable_load()->set_slow_sync_share(sync_lateness_.get_late_share());
+  load_meter_.measure_load(now, *report.mutable_load());
   report.mutable_load()->set_wall_time_unix_s(
       environment_.get_wall_time().time_since_epoch().count());
   report.mutable_load()->set_map_term(map_.term());

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/cluster_history.hpp"
-#include "cluster/cpu_usage_window.hpp"
-#include "cluster/lateness.hpp"
+#include "cluster/controller_requests.hpp"
 #include "cluster/neighborhood.hpp"
+#include "cluster/process_load_meter.hpp"
 #include "cluster/retained_map_state.hpp"
 #include "cluster/rollback_detector.hpp"
 #include "cluster/term_end_table.hpp"
@@ -51,7 +51,7 @@ class ClusterObserver {
 /// Leaders announce themselves on those links, so failover does not involve the controller.
 class ClusterClient final : private PeerHandler, private Poller {
  public:
-  using NodeRequestCallback = std::function<void(Result<void>)>;
+  using NodeRequestCallback = ControllerRequests::Callback;
 
   ClusterClient(Environment& environment, PeerNetwork& network, pb::NodeDescription description,
                 std::vector<ControllerAddress> controllers);
@@ -147,11 +147,6 @@ class ClusterClient final : private PeerHandler, private Poller {
     std::optional<Instant> local_time;
   };
 
-  struct PendingRequest {
-    Instant deadline;
-    NodeRequestCallback callback;
-  };
-
   void on_peer_connected(NodeId node_id) override;
   void on_peer_disconnected(NodeId node_id, CloseReason reason) override;
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
@@ -176,9 +171,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   void add_impaired_links(pb::NodeLoad& load) const;
   /// Returns what keeps a node of any role from being ready, or an empty string.
   [[nodiscard]] std::string find_problem() const;
-  /// `message` must carry `last_request_id_`.
-  void send_controller_request(const pb::ControllerMessage& message, NodeRequestCallback callback);
-  void finish_node_request(const pb::NodeResponse& response);
+  void send_controller_request(pb::ControllerMessage message, NodeRequestCallback callback);
   /// Retains the state of `map_` if `controller_term` is of a later generation.
   void retain_map_state(Term controller_term);
   [[nodiscard]] bool holds_ticks() const;
@@ -226,20 +219,10 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// The latest ResponsiveNodes of each linked sequencer, and the latest that this one has sent.
   std::map<NodeId, pb::ResponsiveNodes> responsive_nodes_;
   pb::ClusterMessage own_responsive_nodes_;
-  /// By id, which is also the order of their deadlines.
-  std::map<uint64_t, PendingRequest> pending_requests_;
-  uint64_t last_request_id_;
+  ControllerRequests requests_{environment_, network_};
   pb::NodeLoad load_;
   Instant next_report_time_{};
-  Instant last_usage_time_;
-  Duration last_cpu_time_;
-  float busy_core_count_ = 0;
-  CpuUsageWindow cpu_usage_window_;
-  /// Empty before the first report, because the constructor may run on another thread.
-  std::optional<Duration> last_thread_cpu_time_;
-  float main_loop_utilization_ = 0;
-  LatenessMeter tick_lateness_{kTickAgeMax};
-  LatenessMeter sync_lateness_{kSyncDurationMax};
+  ProcessLoadMeter load_meter_;
 };
 
 }  // namespace tickarena

@@ -118,3 +118,16 @@ class EmptyControllerTest(KeyBackupTest):
         await self.change_key("enable", self.old_key)
         token = sign_token(self.old_key, aud=CLUSTER_ID, role="admin", sub="ada")
         await self.call(token, "GET", "/v1/cluster")
+
+
+class ForcedControllerTest(KeyBackupTest):
+    async def test_deletion_that_the_survivor_missed_stays_in_force(self):
+        await self.create_guest_link()
+        await self.start_cluster()
+        survivor_id = self.cluster.sequencers[-1]
+        self.cluster.kill_nodes([survivor_id])
+        await self.change_key("delete", self.old_key)
+        # Only the simulators then have the deletion.
+        self.cluster.kill_nodes(self.cluster.gateways + self.cluster.routers)
+        await self.force_recovery(survivor_id)
+        await self.expect_join_error("unauthenticated")

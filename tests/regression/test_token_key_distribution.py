@@ -134,6 +134,18 @@ class KeyCommandTest(RotationTest):
         self.reload_nodes(ROUTERS[:1])
         self.change_key("enable", self.new_key).check_returncode()
 
+    def test_class_runs_through_key_changes_and_restarts_of_the_sequencers(self):
+        self.start_cluster()
+        lesson = self.start_class(duration_s=20)
+        self.wait_for_viewers()
+        self.install_keys(GATEWAYS, self.old_key + self.new_key)
+        self.reload_nodes(ROUTERS + GATEWAYS)
+        for action, sequencer_id in zip(("enable", "disable", "delete"), SEQUENCERS):
+            self.restart_nodes([sequencer_id])
+            self.assertIn(f"is {action}d", self.change_key(action, self.new_key).stdout)
+            self.run_command("wait").check_returncode()
+        self.assert_class_passes(lesson)
+
     def test_last_key_can_be_enabled_again(self):
         self.start_cluster()
         self.assertIn("nobody has access", self.change_key("disable", self.old_key).stdout)
@@ -206,6 +218,7 @@ class MissedRotationTest(RotationTest):
         self.wait_for_refusal(GATEWAYS[0], "was deleted")
         self.wait_for_acceptance(GATEWAYS[1])
         self.run_command("wait").check_returncode()
+        # With --url, the first gateway signs the next token.
         self.connection_options = self.get_client_options()
         self.wait_for_acceptance(GATEWAYS[1], "--token", self.get_client_options()[-1])
 
