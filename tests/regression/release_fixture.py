@@ -47,6 +47,10 @@ class ReleaseDataTest(unittest.IsolatedAsyncioTestCase):
         directory = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/var/tmp")))
         self.cluster = self.enterContext(Cluster(BINARY, directory, 3, self.SPARE_COUNT))
 
+    def extract_archive(self, name):
+        with tarfile.open(REPOSITORY / f"tests/releases/{name}.tar.xz") as archive:
+            archive.extractall(self.cluster.directory / name)
+
     def install_data(self, name, node_ids=None, source_ids=None):
         install_release_data(self.cluster, name, node_ids or self.cluster.sequencers, source_ids)
 

@@ -20,7 +20,8 @@ class OldTokenTest(ReleaseDataTest, KeyClusterTest):
 
     async def asyncSetUp(self):
         cluster = self.cluster
-        self.install_release_data(FIXTURE, cluster.sequencers)
+        self.extract_archive(FIXTURE)
+        self.install_data(FIXTURE)
         self.fixture = json.loads((cluster.directory / FIXTURE / "tokens.json").read_text())
         self.old_key = self.fixture["token_key"].encode()
         (cluster.directory / "token.key").write_bytes(self.old_key + b"\n" + cluster.token_key)
@@ -28,7 +29,7 @@ class OldTokenTest(ReleaseDataTest, KeyClusterTest):
         for node_id in cluster.gateways:
             with cluster.get_configuration_path(node_id).open("a") as file:
                 file.write('token_public_key_file = "sign_in.pem"\n')
-        await self.start_and_wait(cluster.node_ids)
+        await self.migrate_and_start()
         self.admin, self.url = cluster.api.admin_token, cluster.api.gateway_urls[0]
         self.arena = self.fixture["arena_path"]
         await super().asyncSetUp()

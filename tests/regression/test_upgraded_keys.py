@@ -19,6 +19,7 @@ EXPECTED_STATES = {
 class UpgradedKeyTest(ReleaseDataTest):
     def install_keys(self, names):
         directory = self.cluster.directory
+        self.extract_archive(FIXTURE)
         self.keys = json.loads((directory / FIXTURE / "keys.json").read_text())
         for name in names:
             with (directory / ("sign_in.pem" if "sign_in" in name else "token.key")).open(
@@ -48,13 +49,12 @@ class UpgradedKeyTest(ReleaseDataTest):
             self.assertEqual(exit_code, expected_exit_code, output)
 
     async def test_deletions_stay_in_force_although_every_node_has_the_keys(self):
-        self.install_release_data(FIXTURE, self.cluster.sequencers)
+        self.install_data(FIXTURE)
         self.install_keys(EXPECTED_STATES)
         await self.start_and_wait(self.cluster.node_ids)
         await self.check_keys()
 
     async def test_deletions_are_restored_from_a_backup(self):
-        self.install_release_data(FIXTURE, [])
         self.install_keys(name for name, state in EXPECTED_STATES.items() if state == "enabled")
         await self.start_and_wait(self.cluster.node_ids)
         backup_directory = self.cluster.directory / FIXTURE / "backup"
