@@ -8,6 +8,7 @@ recovery message, disk ids, a list of the nodes at the upgrade, the parity of th
 On directories that the 0.1.0 binary wrote, 0.3.0 still did this:
 
 - With three of six sequencers on another cluster's directories, it listed that cluster's arena instead of its own, and `status` reported no problem.
+- A sequencer whose foreign log ended with a snapshot was not refused, and crashed with SIGSEGV.
 - A scene that was damaged on two members and intact on the lagging third stayed in that member's quarantine, beside a deleted arena's.
 
 A server cannot ask anyone, and must treat a directory that may be foreign like its legitimate twin.
