@@ -80,29 +80,33 @@ void scale_motion(Motion& motion, Vector2 velocity, int32_t factor) {
   motion.spin = multiply(motion.spin, factor, kUnitFractionBits);
 }
 
+int64_t to_stored_surplus(Int128 surplus) {
+  return surplus == kInitialEnergySurplus ? 0
+                                          : static_cast<int64_t>(std::clamp<Int128>(
+                                                surplus, -kEnergySurplusMax, kEnergySurplusMax));
+}
+
 /// Divides `surplus` among the bodies by their masses, which lets islands split and merge.
 void store_surplus(State& state, IndexRange bodies, Int128 surplus) {
   int64_t mass = 0;
   for (const BodyIndex index : bodies) {
     mass += state.properties[index].mass;
   }
-  const auto specific_surplus = static_cast<int64_t>(
-      std::clamp<Int128>(surplus / mass, -kEnergySurplusMax, kEnergySurplusMax));
+  const int64_t specific_surplus = to_stored_surplus(surplus / mass);
   for (const BodyIndex index : bodies) {
-    state.properties[index].energy_surplus =
-        specific_surplus == kInitialEnergySurplus ? 0 : specific_surplus;
+    state.properties[index].energy_surplus = specific_surplus;
   }
 }
 
-/// Returns a bound on twice the energy that lifts the island out of the overlaps of its new bodies.
-Int128 compute_overlap_energy(const State& state, Workspace& workspace, const Island& island) {
-  ContactGraph& graph = workspace.graph;
-  int64_t mass = 0;
+/// Lets an island gain the energy that lifts it out of the overlaps of its new bodies, so that a
+/// body that was created in the floor keeps its speed.
+void credit_initial_overlaps(State& state, ContactGraph& graph, IndexRange bodies) {
   int64_t height = 0;
-  for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
-    mass += state.properties[index].mass;
+  for (const BodyIndex index : bodies) {
     Fixed overlap = 0;
-    if (state.properties[index].energy_surplus == kInitialEnergySurplus) {
+    if (int64_t& surplus = state.properties[index].energy_surplus;
+        surplus == kInitialEnergySurplus) {
+      surplus = 0;
       graph.for_each_contact(index, [&](uint32_t contact_index) {
         overlap = std::max(overlap, -get_least_separation(graph.get_contacts()[contact_index],
                                                           graph.get_manifolds()[contact_index]));
@@ -110,7 +114,11 @@ Int128 compute_overlap_energy(const State& state, Workspace& workspace, const Is
     }
     height += overlap;
   }
-  return Int128{mass} * 2 * bound_gravity(state) * std::min<int64_t>(height, kCoordinateMax);
+  const int64_t credit = 2 * bound_gravity(state) * std::min<int64_t>(height, kCoordinateMax);
+  for (const BodyIndex index : bodies) {
+    int64_t& surplus = state.properties[index].energy_surplus;
+    surplus = to_stored_surplus(surplus - credit);
+  }
 }
 
 }  // namespace
@@ -183,9 +191,14 @@ struct EnergyGuard::Boundary {
   bool has_loaded_kinematic_contact = false;
 };
 
-void EnergyGuard::record_velocities(const State& state) {
+void EnergyGuard::begin_step(State& state, Workspace& workspace) {
+  const IslandTable& table = workspace.island_table;
   for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
     starts_[index] = {state.bodies[index].motion, state.bodies[index].activity};
+    if (state.properties[index].energy_surplus == kInitialEnergySurplus) [[unlikely]] {
+      credit_initial_overlaps(state, workspace.graph,
+                              table.get_bodies(table.get_island(table.get_root(index))));
+    }
   }
 }
 
@@ -264,7 +277,6 @@ void EnergyGuard::check_island(State& state, Workspace& workspace, const Island&
   const IndexRange bodies = workspace.island_table.get_bodies(island);
   Balance balance;
   bool has_force = false;
-  bool has_new_body = false;
   for (const BodyIndex index : bodies) {
     const auto& [motion, activity] = starts_[index];
     if ((activity.velocity_change.x | activity.velocity_change.y | activity.spin_change) != 0) {
@@ -274,7 +286,6 @@ void EnergyGuard::check_island(State& state, Workspace& workspace, const Island&
       has_force = true;
     }
     const BodyProperties& properties = state.properties[index];
-    has_new_body |= properties.energy_surplus == kInitialEnergySurplus;
     balance.surplus += Int128{properties.mass} * properties.energy_surplus;
     balance.gain += Int128{properties.mass} *
                     (compute_speed_square(state.bodies[index].motion) -
@@ -289,20 +300,17 @@ void EnergyGuard::check_island(State& state, Workspace& workspace, const Island&
       balance.add_spring(state, workspace, joint);
     }
   }
-  if (has_new_body) {
-    balance.surplus -= compute_overlap_energy(state, workspace, island);
+  if (balance.gain <= 0 && balance.surplus > 0) {
+    store_surplus(state, bodies, std::max<Int128>(balance.surplus + balance.gain, 0));
   }
-  if (balance.gain <= 0) {
-    if (balance.surplus > 0 || has_new_body) {
-      store_surplus(state, bodies,
-                    std::max(balance.surplus + balance.gain, std::min<Int128>(balance.surplus, 0)));
-    }
+  if (balance.gain <= 0 && !island.touches_kinematic_body) {
     return;
   }
   const Boundary boundary(state, workspace, island);
-  if (boundary.speed == 0 && !has_force) {
+  if (boundary.speed == 0 && !has_force && balance.gain > 0) {
     limit_surplus(state, workspace, island, balance, boundary);
-  } else if (boundary.speed != 0 && boundary.has_two_bodies) {
+  } else if (boundary.speed != 0 && boundary.has_two_bodies &&
+             (balance.gain > 0 || boundary.has_loaded_kinematic_contact)) {
     limit_speeds(state, workspace, island, boundary);
   }
 }

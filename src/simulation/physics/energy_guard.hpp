@@ -16,8 +16,8 @@ struct Workspace;
 /// may jam against another immovable body, the gain must not eject a body.
 class EnergyGuard {
  public:
-  /// Precedes the first change of a velocity in a step.
-  void record_velocities(const State& state);
+  /// Follows IslandTable::find_islands(), before any manifold or velocity is modified.
+  void begin_step(State& state, Workspace& workspace);
   /// Follows MotionClamp. Workspace::start_poses must have every awake body.
   void limit_gains(State& state, Workspace& workspace);
 

@@ -44,7 +44,7 @@ constexpr int64_t round_precise(Precise value, int32_t dither) {
   return shift_rounded(value + (dither >> (kUnitFractionBits - kPreciseShift)), kPreciseShift);
 }
 
-/// BodyProperties::energy_surplus from a body's creation or relocation until its first constraint.
+/// BodyProperties::energy_surplus from a body's creation or relocation until its first step.
 inline constexpr int64_t kInitialEnergySurplus = -1;
 /// Bound on the magnitude of that field.
 inline constexpr int64_t kEnergySurplusMax = int64_t{kSolverSpeedMax} * kSolverSpeedMax;

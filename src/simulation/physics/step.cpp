@@ -43,7 +43,6 @@ void build_contact_graph(State& state, Workspace& workspace) {
   state.unpaired_bodies = deferred_bodies;
   state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
   workspace.motion_clamp.record_overlaps(state, graph);
-  workspace.energy_guard.record_velocities(state);
   workspace.initial_contact_count = state.contact_count;
 }
 
@@ -162,6 +161,7 @@ void Engine::step() {
   state.tree.rebuild_if_degraded(BoxTree::Usage::kStep);
   build_contact_graph(state, workspace);
   find_islands(state, workspace);
+  workspace.energy_guard.begin_step(state, workspace);
   adjust_contacts(state, workspace);
   prepare_constraints(state, workspace);
   const uint32_t awake_count = state.moved_body_count;

@@ -53,6 +53,29 @@ TEST(DampedFloor, FastHeavyBallDoesNotOpenAHinge) {
   }
 }
 
+/// Returns the 90th percentile of the gaps of chains that a ball of up to 1,500 times the mass of a
+/// link strikes.
+double measure_struck_chain_gap(double speed_min, double speed_max) {
+  std::vector<double> gaps;
+  run_trials(200, [&](Trial& trial) {
+    const int hinge_count = 1 + trial.draw_index("extra_hinge_count", 8);
+    gaps.push_back(measure_struck_hinge_gap(
+        hinge_count,
+        {.shape = make_ball(trial.draw_uniform("radius", 0.06, 0.5)),
+         .position = to_fixed(trial.draw_uniform("x", 0.4, 0.5 * hinge_count + 0.3), -1.3),
+         .velocity = to_fixed(0, trial.draw_uniform("speed", speed_min, speed_max)),
+         .density = to_fixed(trial.draw_magnitude("density", 5, 500))}));
+  });
+  std::ranges::sort(gaps);
+  return gaps[gaps.size() * 9 / 10];
+}
+
+TEST(Approximation, ChainThatWhipsAtTheSpeedLimitStretches) {
+  EXPECT_LT(measure_struck_chain_gap(3, 20), 0.001);
+  EXPECT_LT(measure_struck_chain_gap(20, 40), 0.05);
+  expect_approximation(measure_struck_chain_gap(40, 60), 0.25);
+}
+
 TEST(DampedFloor, OncomingWallDoesNotDeflectCollidingCrates) {
   TestWorld world(kTopDown);
   const Shape shape = make_crate(0.135248244, 0.135248244);

@@ -173,6 +173,61 @@ TEST(EnergyProperty, StruckUnevenPairMovesAsOneOnADampedFloor) {
   }
 }
 
+TEST(EnergyProperty, BodyThatIsCreatedInTheFloorKeepsItsSpeed) {
+  run_trials(30, [](Trial& trial) {
+    const double overlap = trial.draw_magnitude("overlap", 0.0005, 0.2);
+    const double speed = trial.draw_magnitude("speed", 0.05, 5);
+    TestWorld world(kSideView);
+    world.add_floor();
+    const BodyIndex body =
+        world.add_body({.shape = make_test_shape(trial.draw_index("shape_kind", 4), 0.25),
+                        .position = to_fixed(0, 0.25 - overlap),
+                        .velocity = to_fixed(speed, 0),
+                        .friction = 0});
+    world.run_for(1);
+    trial.expect_close("y", world.get_sample(body).y, 0.25);
+    trial.expect_close("velocity_x", world.get_sample(body).velocity_x, speed);
+  });
+}
+
+TEST(EnergyProperty, PistonHeatsAGasAdiabatically) {
+  run_trials(10, [](Trial& trial) {
+    TestWorld world(kEmptySpace);
+    world.add_wall(make_crate(0.5, 3), -0.5, 0);
+    for (const double y : {-2.5, 2.5}) {
+      world.add_wall(make_crate(6, 0.5), 4, y);
+    }
+    world.add_body({.type = BodyType::kKinematic,
+                    .shape = make_crate(0.5, 2),
+                    .position = to_fixed(8.5, 0),
+                    .velocity = to_fixed(-0.1, 0)});
+    constexpr int kBallCount = 30;
+    constexpr double kRadius = 0.1;
+    const double speed = trial.draw_uniform("speed", 4, 12);
+    std::array<BodyIndex, kBallCount> balls{};
+    for (int index = 0; index < kBallCount; ++index) {
+      balls[index] =
+          world.add_body({.shape = make_ball(kRadius),
+                          .position = to_fixed(0.3 + 0.25 * index, index % 3 - 1),
+                          .velocity = to_fixed(speed * std::cos(index), speed * std::sin(index)),
+                          .friction = 0,
+                          .restitution = kFixedOne});
+    }
+    world.run_for(40);
+    double energy_ratio = 0;
+    for (const BodyIndex ball : balls) {
+      energy_ratio +=
+          compute_kinetic_energy(world.get_sample(ball), 0) / (kBallCount * speed * speed / 2);
+    }
+    // In two dimensions, the energy is inversely proportional to the area that a center can reach.
+    const auto compute_area = [&](double length) {
+      return (length - 2 * kRadius) * (4 - 2 * kRadius) -
+             2 * kBallCount * std::numbers::pi * kRadius * kRadius;
+    };
+    trial.expect_close("energy_ratio", energy_ratio, compute_area(8) / compute_area(4), 0.25);
+  });
+}
+
 /// Returns the fraction of `seed_count` stirred bins in which a body exceeds 25 m/s.
 double measure_ejection_rate(uint64_t seed_count) {
   int trial_count = 0;
@@ -291,8 +346,8 @@ TEST(EnergyProperty, UpgradedTowerDoesNotRiseUnderANewBody) {
   EXPECT_LT(measure_upgraded_tower_displacement(1, 30, 1, 5), 0.005);
 }
 
-TEST(KnownError, UpgradedTowerYieldsUnderAHeavyBody) {
-  expect_known_error(measure_upgraded_tower_displacement(1, 10, 1, 200), 0.005);
+TEST(Approximation, UpgradedTowerYieldsUnderAHeavyBody) {
+  expect_approximation(measure_upgraded_tower_displacement(1, 10, 1, 200), 0.04);
 }
 
 TEST(EnergyProperty, UpgradedWallMatchesItsCheckpointsWhileItIsDismantled) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "random_scene.hpp"
 
 namespace tickarena::physics {
@@ -28,7 +30,7 @@ void check_unpowered_scene(RandomScene& scene, const Trial& trial) {
 }
 
 TEST(Invariants, HoldWhenAProjectileStrikesACluster) {
-  run_trials(150, [](Trial& trial) {
+  run_trials(150, {100'315}, [](Trial& trial) {
     RandomScene scene(trial, 200);
     scene.add_cluster();
     scene.add_projectile(trial.draw_uniform("speed", 0.5, 60));
@@ -44,14 +46,21 @@ TEST(Invariants, HoldWhenAllBodiesMove) {
   });
 }
 
+void check_struck_linkage(Trial& trial) {
+  RandomScene scene(trial, 30);
+  scene.add_linkage(/*has_motors=*/false);
+  scene.add_projectile(trial.draw_magnitude("speed", 0.5, 60));
+  scene.add_cluster();
+  check_unpowered_scene(scene, trial);
+}
+
 TEST(Invariants, HoldWhenAProjectileStrikesALinkage) {
-  run_trials(150, [](Trial& trial) {
-    RandomScene scene(trial, 30);
-    scene.add_linkage(/*has_motors=*/false);
-    scene.add_projectile(trial.draw_magnitude("speed", 0.5, 60));
-    scene.add_cluster();
-    check_unpowered_scene(scene, trial);
-  });
+  run_trials(150, {30'348, 140'029}, check_struck_linkage);
+}
+
+TEST(KnownError, OverloadedLinkageRegainsEnergyAsItsJointsClose) {
+  Trial trial(100'195);
+  EXPECT_NONFATAL_FAILURE(check_struck_linkage(trial), "energy_gain");
 }
 
 TEST(Invariants, HoldUnderMotors) {
@@ -84,6 +93,38 @@ TEST(Invariants, HoldUnderForcesOnManyBodies) {
         const Sample sample = world.get_sample(index);
         const Point vector = std::polar(force, std::arg(target - Point(sample.x, sample.y)));
         world.engine.apply_force(index, to_fixed(vector.real(), vector.imag()), to_force(torque));
+      }
+    });
+  });
+}
+
+TEST(Invariants, HoldUnderOverlappingSpawnsOpenJointsAndVelocityCommands) {
+  run_trials(60, [](Trial& trial) {
+    RandomScene scene(trial, 40);
+    scene.add_cluster();
+    scene.add_projectile(1);
+    Engine& engine = scene.world.engine;
+    Random random(trial.draw_index("commands", 1 << 30));
+    const auto draw_body = [&, count = engine.get_body_index_limit()] {
+      return static_cast<BodyIndex>(random.draw_below(count));
+    };
+    const auto draw_vector = [&](Fixed magnitude_max) {
+      return Vector2{static_cast<Fixed>(random.draw_between(-magnitude_max, magnitude_max)),
+                     static_cast<Fixed>(random.draw_between(-magnitude_max, magnitude_max))};
+    };
+    scene.add_static_bodies();
+    for (int count = trial.draw_index("spawn_count", 6); count > 0; --count) {
+      BodyDefinition body = engine.get_body_definition(draw_body());
+      body.position = body.position + draw_vector(to_fixed(0.5));
+      body.angle = static_cast<Angle>(random.draw());
+      // A hinge or weld pulls the two centers together, through whatever is between them.
+      const BodyIndex index = scene.world.add_body(body);
+      scene.world.add_joint(index, draw_body(), {.type = static_cast<JointType>(count % 5)});
+    }
+    run_checked(scene.world, trial, [&] {
+      if (const BodyIndex index = draw_body(); random.draw_below(4) == 0) {
+        const Fixed angular_velocity = draw_vector(kAngularSpeedMax).x;
+        engine.set_velocity(index, draw_vector(kSpeedMax), angular_velocity);
       }
     });
   });

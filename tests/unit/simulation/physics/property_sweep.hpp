@@ -1,7 +1,6 @@
 #pragma once
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 #include <numbers>
@@ -83,12 +82,6 @@ void run_trials(uint64_t trial_count, std::initializer_list<uint64_t> extra_seed
     Trial trial(seed);
     run_trial(trial);
   }
-}
-
-/// Expects a failure, for an error that docs/physics.md lists.
-inline void expect_known_error(double error, double tolerance) {
-  testing::Test::RecordProperty("error", fmt::format("{:.3g}", error));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, tolerance), "tolerance");
 }
 
 /// Pins a figure of the approximations in docs/physics.md.

@@ -57,6 +57,7 @@ RandomScene::RandomScene(Trial& trial, int body_count_max)
       trial.draw_index("has_densities", 2) == 1 ? density_min_ * density_ratio : density_min_;
   const int restitution_kind = trial.draw_index("restitution_kind", 4);
   restitution_ = restitution_kind == 3 ? -1 : restitution_kind == 2 ? trial.draw_restitution() : 0;
+  is_asleep_ = world.engine.get_settings().gravity == Vector2{} && restitution_kind % 2 == 1;
 }
 
 void RandomScene::make_bodies_uniform() {
@@ -118,7 +119,7 @@ std::optional<BodyIndex> RandomScene::add_separate_body(const BodyDefinition& de
     return std::nullopt;
   }
   occupied_circles_.emplace_back(position, radius);
-  return world.add_body(definition);
+  return world.add_body(definition, is_asleep_);
 }
 
 void RandomScene::add_cluster(double speed_max) {

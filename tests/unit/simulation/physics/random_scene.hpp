@@ -61,6 +61,8 @@ class RandomScene {
   double density_max_;
   /// Negative if each body has its own.
   double restitution_;
+  /// Bodies at rest sleep until something touches them.
+  bool is_asleep_;
   std::vector<std::pair<Point, double>> occupied_circles_;
 };
 

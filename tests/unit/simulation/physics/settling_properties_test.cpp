@@ -341,6 +341,15 @@ TEST(Approximation, FarHeavierBoxSinksIntoAPile) {
   expect_approximation(overlap, 0.095);
 }
 
+TEST(Approximation, WallOnAKinematicBodyIsSoft) {
+  TestWorld world(kSideView);
+  const BodyIndex top = add_flush_wall(world, 4, 10, 0.5, 0.6);
+  world.engine.remove_body(0);
+  world.add_body(
+      {.type = BodyType::kKinematic, .shape = make_crate(10, 0.5), .position = to_fixed(0, -0.5)});
+  expect_approximation(measure_compression(world, top), 0.01);
+}
+
 TEST(Approximation, WallOfThousandsOfBoxesSinks) {
   TestWorld world(kSideView);
   expect_approximation(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.96);
