@@ -36,6 +36,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [blob-durability](blob-durability.md): staged snapshots, lost blobs, quarantine and verification at start-up.
 - [migration](migration.md): confirming old directories and backups instead of inferring their origin.
 - [full-disks](full-disks.md): keeping the WAL's reserve for deletions.
+- [owner-directory](owner-directory.md): a home partition for each owner's list, quotas and idempotency keys.
 - [stored-arenas](stored-arenas.md): archival, no blob index, backup and retention.
 - [experiments](experiments.md): experiments as references to history, forks and the file format.
 

@@ -1,5 +1,4 @@
-// A library for LD_PRELOAD that adds CLOCK_OFFSET_S to the wall clock. libfaketime would also shift
-// the event loop's monotonic timers.
+// A library for LD_PRELOAD that adds CLOCK_OFFSET_S to the wall clock.
 
 #include <sys/syscall.h>
 #include <unistd.h>

@@ -1,6 +1,6 @@
 # Bugs: requests
 
-HTTP requests, commands and the cluster map.
+HTTP requests, commands and the cluster map. The [owner directory](../../owner-directory.md) has replaced the fixes of repeated creations.
 
 - [A long chunked trailer aborted a router or gateway](bug-1.1-chunked-trailer.md)
 - [Clearing offline students removed connected ones](bug-1.6-clear-connected-students.md)

@@ -7,6 +7,7 @@
 #include "app/cli/key_commands.hpp"
 #include "app/local_cluster/cluster_directory.hpp"
 #include "base/text_file.hpp"
+#include "history/records/owner_homes.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -124,10 +125,36 @@ Result<void> register_keys(LocalCluster& cluster) {
                              get_first_config(NodeRole::kGateway));
 }
 
+/// Fails while a partition is indexing its owners' arenas, as after an upgrade.
+Result<void> check_home_partitions(LocalCluster& cluster, const NodeConfig& gateway) {
+  auto endpoint = cluster.get_admin_endpoint(gateway.node_id);
+  const auto send_request = [&](const std::string& target) {
+    return ApiClient::create(endpoint).and_then(
+        [&](const auto& client) { return request_json(*client, "GET", target); });
+  };
+  const Result<Json> status = send_request("/v1/cluster");
+  TICKARENA_RETURN_IF_ERROR(status);
+  // The list includes the controller.
+  const size_t partition_count = status->at("partitions").size() - 1;
+  std::set<PartitionId> home_ids;
+  for (int number = 0; home_ids.size() < partition_count; ++number) {
+    const std::string subject = fmt::format("home-probe-{}", number);
+    if (home_ids.insert(get_home_partition(get_owner_slot(subject), partition_count)).second) {
+      const auto token =
+          issue_token(gateway, {.role = Role::kTeacher, .subject = subject}, kLinkLifetime);
+      TICKARENA_RETURN_IF_ERROR(token);
+      endpoint.token = *token;
+      TICKARENA_RETURN_IF_ERROR(send_request("/v1/arenas?limit=1"));
+    }
+  }
+  return {};
+}
+
 Result<Json> describe_cluster(LocalCluster& cluster) {
   TICKARENA_RETURN_IF_ERROR(cluster.wait_until_ready(kPollInterval));
   const NodeConfig& gateway =
       cluster.get_node(cluster.get_node_ids(NodeRole::kGateway).front()).config;
+  TICKARENA_RETURN_IF_ERROR(check_home_partitions(cluster, gateway));
   const std::string url = get_client_url(gateway);
   const auto account_token =
       issue_token(gateway, {.role = Role::kTeacher, .subject = kDemoSubject}, kLinkLifetime);

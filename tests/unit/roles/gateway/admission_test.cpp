@@ -98,6 +98,14 @@ TEST_F(Admission, UnfinishedImportCountsTowardTheQuotaUntilItExpires) {
   EXPECT_EQ(create_with_key("ada", 200).status, 201);
 }
 
+TEST_F(Admission, EarlierHomeServesUntilTheAddedOneTakesOver) {
+  sequencer.is_second_home_rebuilding = true;
+  const std::string owner = find_owner(kSecondPartition);
+  EXPECT_EQ(create_with_key(owner, 0).status, 201);
+  const std::string token = sign_token(Role::kTeacher, std::nullopt, owner);
+  EXPECT_EQ(call_api(token, "GET", "/v1/arenas").json.at("arenas").size(), 1);
+}
+
 TEST_F(Admission, AdminsArenasSpreadEvenly) {
   EXPECT_NEAR(count_placements("root", Role::kAdmin, 40), 20, 1);
 }

@@ -147,7 +147,10 @@ pb::ArenaResponse ScriptedSequencer::serve_directory_request(pb::ArenaRequest re
 
   pb::ArenaResponse response;
   response.set_request_id(request.request_id());
-  if (request.has_owner_query()) {
+  if (is_second_home_rebuilding && request.partition_id() == kSecondPartition.value &&
+      (request.has_owner_query() || request.directory_change().has_reservation())) {
+    response.set_error_code(static_cast<uint32_t>(ErrorCode::kUnavailable));
+  } else if (request.has_owner_query()) {
     *response.mutable_entry_list() =
         directory_.get_index().select_entries(request.owner_query(), 1000);
     response.mutable_entry_list()->set_home_partition_id(request.partition_id());

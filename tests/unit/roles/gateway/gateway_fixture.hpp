@@ -33,6 +33,8 @@ class ScriptedSequencer final : private PeerHandler {
 
   bool is_answering = true;
   bool is_controller_answering = true;
+  /// The second partition refuses to act as a home.
+  bool is_second_home_rebuilding = false;
   /// Refuses every arena request.
   bool is_overloaded = false;
   /// If set, it answers every arena request except those for the owner directory.
