@@ -26,6 +26,9 @@ A first draft rebuilt in one pass. It misses an arena whose ticket follows the s
 the earlier home's fence. `tests/model/directory.pml` finds that without the first pass. It has no violation in 2.2 million states with three
 creations, or in 114 million with four (391 s). It models neither `keeps_running` nor restores.
 
+The first version answered a fenced ticket with 503, on the guess that only a stalled gateway has one. But a new cluster's first creation
+waits for its home's rebuild, which fences its ticket: 3 of 430 tests on real processes failed so. The gateway now takes a new ticket.
+
 ## Cost
 
 Three alternating runs of `tickarena up` (12 partitions) on 3 cores of a machine with a load average near 100:
@@ -37,7 +40,7 @@ Three alternating runs of `tickarena up` (12 partitions) on 3 cores of a machine
 | 2,016 creations by one admin from 32 clients, per second | 2,654, 2,600, 2,405 | 1,342, 1,749, 1,472 |
 
 A creation takes three commits instead of one. With 100,000 arenas of the same owner its p50 was 2.3 ms, and after an upgrade from 0.3.0 that owner's
-first creation succeeded 8.8 s after the start, against 3.5 s for a restart of 0.3.0 (one run). 100,000 entries, one home's share of 48 million, take under
+first creation succeeded 8.8 and 9.9 s after the start, against 3.5 s for a restart of 0.3.0 (two runs). 100,000 entries, one home's share of 48 million, take under
 3.5 MB in a snapshot. No cluster of that size was run.
 
 ## Saves without a clock

@@ -77,6 +77,39 @@ void DirectoryClient::fence_ticket(const pb::Ticket& ticket) {
                           [](const Result<pb::ArenaResponse>& /*response*/) {});
 }
 
+void DirectoryClient::submit_change(const pb::ArenaDescription& arena,
+                                    const std::optional<pb::OwnerReservation>& reservation,
+                                    const pb::ArenaRequest& request,
+                                    const ArenaRequester::Callback& callback, int attempt_count) {
+  const auto send_change = [=, this](const pb::Ticket& ticket) {
+    use_ticket(ticket, request, [=, this](Result<pb::ArenaResponse> response) {
+      if (is_ticket_fenced(ticket, response) && attempt_count < kTicketAttemptCountMax) {
+        submit_change(arena, reservation, request, callback, attempt_count + 1);
+      } else {
+        callback(std::move(response));
+      }
+    });
+  };
+  const ArenaId arena_id{arena.arena_id()};
+  issue_ticket(get_partition_id(arena_id), arena_id, arena.owner(),
+               [=, this](const Result<pb::Ticket>& ticket) {
+                 if (!ticket) {
+                   callback(tl::unexpected(ticket.error()));
+                 } else if (!reservation) {
+                   send_change(*ticket);
+                 } else {
+                   reserve_entry(*reservation, [=, this](const Result<bool>& is_reserved) {
+                     if (is_reserved) {
+                       send_change(*ticket);
+                     } else {
+                       fence_ticket(*ticket);
+                       callback(tl::unexpected(is_reserved.error()));
+                     }
+                   });
+                 }
+               });
+}
+
 void DirectoryClient::reserve_entry(const pb::OwnerReservation& reservation,
                                     const ResultCallback<bool>& callback, int attempt_count) {
   const auto decide_refusal = [=, this](const Result<pb::ArenaReport>& report) {

@@ -9,6 +9,9 @@ namespace tickarena {
 /// Each calls its callback once, and fails as ArenaRequester::send_request() does.
 class DirectoryClient {
  public:
+  /// A home's rebuild fences the tickets of requests in progress, which then take new ones.
+  static constexpr int kTicketAttemptCountMax = 8;
+
   DirectoryClient(ClusterClient& cluster, ArenaRequester& requester)
       : cluster_(cluster), requester_(requester) {}
 
@@ -20,6 +23,12 @@ class DirectoryClient {
                   ArenaRequester::Callback callback);
   /// Does not wait. The leader fences the ticket later in any case.
   void fence_ticket(const pb::Ticket& ticket);
+
+  /// Sends `request`, which changes `arena`, with a ticket and after any `reservation`.
+  void submit_change(const pb::ArenaDescription& arena,
+                     const std::optional<pb::OwnerReservation>& reservation,
+                     const pb::ArenaRequest& request, const ArenaRequester::Callback& callback,
+                     int attempt_count = 1);
 
   /// The arena or its ticket must exist. The result is false if the key is in use. Fails with
   /// kLimitExceeded only if the entries that reach the quota are of existing arenas.

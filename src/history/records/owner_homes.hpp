@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/error.hpp"
 #include "base/ids.hpp"
 #include "base/random.hpp"
 #include "history/records/creation_keys.hpp"
@@ -39,6 +40,18 @@ using OwnerSlot = uint16_t;
   entry.set_arena_id(arena.arena_id());
   entry.set_keeps_running(arena.keeps_running());
   return entry;
+}
+
+[[nodiscard]] inline tl::unexpected<Error> make_fenced_ticket_error(uint64_t ticket_id) {
+  return make_error(ErrorCode::kOverloaded, "ticket_id={} is fenced; repeat the request",
+                    ticket_id);
+}
+
+/// True if `response` shows that its request changed nothing, and would succeed with a new ticket.
+[[nodiscard]] inline bool is_ticket_fenced(const pb::Ticket& ticket,
+                                           const Result<pb::ArenaResponse>& response) {
+  return !response &&
+         response.error().message == make_fenced_ticket_error(ticket.ticket_id()).value().message;
 }
 
 }  // namespace tickarena

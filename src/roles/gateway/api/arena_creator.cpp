@@ -5,12 +5,6 @@
 #include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
-namespace {
-
-/// The lookup is repeated if a concurrent request has reserved the key since.
-constexpr int kKeyLookupCountMax = 4;
-
-}  // namespace
 
 void ArenaCreator::submit_creation(const CallPointer& call, pb::CreateArenaRequest request) {
   const bool has_client_key = !request.idempotency_key().empty();
@@ -37,7 +31,7 @@ void ArenaCreator::begin_import(const TokenClaims& caller, const pb::ArenaRecord
 }
 
 void ArenaCreator::look_up_key(const CreationPointer& creation) {
-  if (++creation->lookup_count > kKeyLookupCountMax) {
+  if (++creation->lookup_count > DirectoryClient::kTicketAttemptCountMax) {
     creation->callback(make_error(ErrorCode::kUnavailable,
                                   "other requests with this idempotency_key are in progress"));
     return;
@@ -126,9 +120,14 @@ void ArenaCreator::reserve_id(const CreationPointer& creation, const pb::Ticket&
 
 void ArenaCreator::create_arena(const CreationPointer& creation, const pb::Ticket& ticket) {
   directory_.use_ticket(
-      ticket, std::move(creation->request), [creation](const Result<pb::ArenaResponse>& response) {
-        creation->callback(
-            response.map([](const pb::ArenaResponse& created) { return created.arena(); }));
+      ticket, creation->request, [=, this](const Result<pb::ArenaResponse>& response) {
+        if (is_ticket_fenced(ticket, response)) {
+          // The lookup also releases the fenced ticket's entry.
+          look_up_key(creation);
+        } else {
+          creation->callback(
+              response.map([](const pb::ArenaResponse& created) { return created.arena(); }));
+        }
       });
 }
 

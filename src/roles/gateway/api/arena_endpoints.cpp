@@ -157,30 +157,13 @@ Result<void> ArenaEndpoints::change_settings(const CallPointer& call) {
     requester_.send_request(partition_id, request, respond);
     return {};
   }
-  directory_.issue_ticket(partition_id, call->arena_id, call->arena.owner(),
-                          [=, this](const Result<pb::Ticket>& ticket) {
-                            ticket ? start_running(call, *ticket, request, respond)
-                                   : respond(tl::unexpected(ticket.error()));
-                          });
-  return {};
-}
-
-void ArenaEndpoints::start_running(const CallPointer& call, const pb::Ticket& ticket,
-                                   const pb::ArenaRequest& request,
-                                   const ArenaRequester::Callback& callback) {
   pb::OwnerReservation reservation;
   *reservation.mutable_entry() = make_owner_entry(call->arena);
   reservation.mutable_entry()->set_keeps_running(true);
   reservation.set_entry_count_max(call->claims.role == Role::kAdmin ? 0
                                                                     : quotas_.running_count_max);
-  directory_.reserve_entry(reservation, [=, this](const Result<bool>& is_reserved) {
-    if (is_reserved) {
-      directory_.use_ticket(ticket, request, callback);
-    } else {
-      directory_.fence_ticket(ticket);
-      callback(tl::unexpected(is_reserved.error()));
-    }
-  });
+  directory_.submit_change(call->arena, reservation, request, respond);
+  return {};
 }
 
 Result<void> ArenaEndpoints::delete_arena(const CallPointer& call) {

@@ -30,9 +30,6 @@ class ArenaEndpoints {
   void list_owned_arenas(const CallPointer& call, const pb::ListArenasRequest& list);
   /// Lists from all partitions.
   void enumerate_arenas(const CallPointer& call, const pb::ListArenasRequest& list);
-  /// Sends `request`, which sets keeps_running, once the owner's home has counted the arena.
-  void start_running(const CallPointer& call, const pb::Ticket& ticket,
-                     const pb::ArenaRequest& request, const ArenaRequester::Callback& callback);
 
   Environment& environment_;
   ClusterClient& cluster_;

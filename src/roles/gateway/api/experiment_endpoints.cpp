@@ -183,12 +183,7 @@ void ExperimentEndpoints::submit_experiment(const CallPointer& call, bool has_ex
         call->respond(tl::unexpected(response.error()));
       }
     };
-    directory_.issue_ticket(
-        get_partition_id(call->arena_id), call->arena_id, call->arena.owner(),
-        [this, respond, request = std::move(request)](const Result<pb::Ticket>& ticket) {
-          ticket ? directory_.use_ticket(*ticket, request, respond)
-                 : respond(tl::unexpected(ticket.error()));
-        });
+    directory_.submit_change(call->arena, std::nullopt, request, respond);
   };
   if (experiment->first_tick() == 1) {
     submit(Bytes());

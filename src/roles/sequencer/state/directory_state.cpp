@@ -68,9 +68,7 @@ Result<pb::Ticket> DirectoryState::find_ticket(uint64_t ticket_id) const {
   const auto ticket = tickets_.find(ticket_id);
   if (ticket == tickets_.end()) {
     record_coverage("directory.ticket_refused");
-    return make_error(ErrorCode::kOverloaded,
-                      "partition_id={} has fenced ticket_id={}; repeat the request", partition_id_,
-                      ticket_id);
+    return make_fenced_ticket_error(ticket_id);
   }
   return ticket->second;
 }

@@ -106,6 +106,21 @@ TEST_F(Admission, EarlierHomeServesUntilTheAddedOneTakesOver) {
   EXPECT_EQ(call_api(token, "GET", "/v1/arenas").json.at("arenas").size(), 1);
 }
 
+TEST_F(Admission, RequestWhoseTicketIsFencedTakesANewOne) {
+  sequencer.arenas.at(kArena).set_first_tick(1);
+  sequencer.arenas.at(kArena).set_verified_tick(1);
+  const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
+  for (const auto& [target, body] :
+       {std::pair("/v1/arenas", R"({"name": "a", "scene": {}})"),
+        std::pair("/v1/arenas/10001/settings", R"({"keeps_running": true})"),
+        std::pair("/v1/arenas/10001/experiments", R"({"name": "a", "last_tick": 1})")}) {
+    sequencer.fenced_ticket_count = 2;
+    EXPECT_LT(call_api(token, "POST", target, body).status, 300) << target;
+    EXPECT_EQ(sequencer.fenced_ticket_count, 0) << target;
+  }
+  EXPECT_EQ(sequencer.arenas.size(), 3);
+}
+
 TEST_F(Admission, AdminsArenasSpreadEvenly) {
   EXPECT_NEAR(count_placements("root", Role::kAdmin, 40), 20, 1);
 }

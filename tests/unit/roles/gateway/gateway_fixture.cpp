@@ -160,6 +160,11 @@ pb::ArenaResponse ScriptedSequencer::serve_directory_request(pb::ArenaRequest re
       change.mutable_issued_ticket()->set_ticket_id(request.request_id());
     }
     *response.mutable_directory_result() = directory_.apply_change(change, id_allocator).value();
+    if (change.has_issued_ticket() && fenced_ticket_count > 0) {
+      --fenced_ticket_count;
+      change.mutable_fenced_tickets()->add_ids(request.request_id());
+      EXPECT_TRUE(directory_.apply_change(change, id_allocator));
+    }
   }
   for (const uint64_t arena_id : request.describe().arena_ids()) {
     if (arenas.contains({arena_id})) {
@@ -183,6 +188,12 @@ pb::ArenaResponse ScriptedSequencer::serve_arena_request(const pb::ArenaRequest&
   response.set_request_id(request.request_id());
   if (is_overloaded) {
     response.set_error_code(static_cast<uint32_t>(ErrorCode::kOverloaded));
+  } else if (const Result<pb::Ticket> ticket = directory_.find_ticket(request.ticket_id());
+             request.ticket_id() != 0 && !ticket) {
+    response.set_error_code(static_cast<uint32_t>(ticket.error().code));
+    response.set_error_message(ticket.error().message);
+  } else if (request.has_save_experiment()) {
+    *response.mutable_experiment() = request.save_experiment().experiment();
   } else if (request.has_create()) {
     const ArenaId arena_id{directory_.find_ticket(request.ticket_id()).value().arena_id()};
     directory_.use_ticket(request.ticket_id(), arena_id.value);

@@ -35,6 +35,8 @@ class ScriptedSequencer final : private PeerHandler {
   bool is_controller_answering = true;
   /// The second partition refuses to act as a home.
   bool is_second_home_rebuilding = false;
+  /// This many further tickets are fenced right after their issue.
+  int fenced_ticket_count = 0;
   /// Refuses every arena request.
   bool is_overloaded = false;
   /// If set, it answers every arena request except those for the owner directory.
