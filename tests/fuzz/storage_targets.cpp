@@ -67,6 +67,7 @@ std::vector<Bytes> make_log_store_seeds() {
   writer.write_sized_bytes(header.SerializeAsString());
   for (uint64_t index = 4; index < 7; ++index) {
     pb::WalBatch batch;
+    batch.mutable_identity()->set_cluster_history_id(make_history_id(0).value);
     pb::WalRecord& record = *batch.add_records();
     record.set_partition_id(1);
     record.set_term(1);
