@@ -13,6 +13,8 @@ namespace {
 constexpr int kAllowanceShift = 7;
 constexpr int64_t kNoiseSpeed = to_fixed(0.001);
 constexpr int64_t kNoiseHeight = to_fixed(0.0001);
+/// A step was unstable if the excess is most of the kinetic energy, and exceeds that of this speed.
+constexpr int64_t kUnstableSpeed = to_fixed(1);
 /// A kinematic body gives a body at rest at most this many times its own speed in an impact.
 constexpr int64_t kImpactSpeedFactor = 2;
 
@@ -78,6 +80,18 @@ int32_t compute_ratio_root(Int128 part, Int128 whole) {
 void scale_motion(Motion& motion, Vector2 velocity, int32_t factor) {
   motion.velocity = velocity + scale(motion.velocity - velocity, factor);
   motion.spin = multiply(motion.spin, factor, kUnitFractionBits);
+}
+
+/// The warm start would otherwise continue an instability, even from rest.
+void clear_impulses(State& state, const Workspace& workspace, const Island& island) {
+  for (const uint32_t index : workspace.island_table.get_joints(island)) {
+    state.joints[index].impulses = {};
+  }
+  for (const uint32_t index : workspace.island_table.get_contacts(island)) {
+    const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
+    Pair& pair = state.pair_lists[contact.pair_kind].pairs[contact.pair_index];
+    pair = {pair.index_a, pair.index_b};
+  }
 }
 
 int64_t to_stored_surplus(Int128 surplus) {
@@ -243,6 +257,10 @@ void EnergyGuard::limit_surplus(State& state, const Workspace& workspace, const 
   const int32_t factor = energy > excess ? compute_ratio_root(energy - excess, energy) : 0;
   for (const BodyIndex index : bodies) {
     scale_motion(state.bodies[index].motion, velocity, factor);
+  }
+  if (island.joints.count != 0 &&
+      excess > std::max(energy / 2, mass * kUnstableSpeed * kUnstableSpeed)) {
+    clear_impulses(state, workspace, island);
   }
 }
 

@@ -55,7 +55,7 @@ void check_struck_linkage(Trial& trial) {
 }
 
 TEST(Invariants, HoldWhenAProjectileStrikesALinkage) {
-  run_trials(150, {30'348, 140'029}, check_struck_linkage);
+  run_trials(150, {30'348, 140'029, 200'226, 220'179}, check_struck_linkage);
 }
 
 TEST(KnownError, OverloadedLinkageRegainsEnergyAsItsJointsClose) {
