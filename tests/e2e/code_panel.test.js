@@ -190,3 +190,23 @@ test("a program has the SDK's queries, but no token, storage or network", async 
   await page.getByLabel("Examples").selectOption("Drive a square");
   await saveScreenshot(page, "code");
 });
+
+test("the output keeps the last line of a flood, and has all console methods", async (t) => {
+  const page = await openCodePanel(t, "empty");
+  const flood =
+    'for (let index = 0; index < 5000; index++) console.log(index); console.log("Sum");';
+  assert.match(await runProgram(page, flood), /4999\nSum\nFinished/);
+  const source =
+    'console.debug("a"); console.table([{ x: 1 }]); console.assert(1); console.assert(0, "b");';
+  assert.equal(await runProgram(page, source), 'a\n0: {"x":1}\nAssertion failed. b\nFinished.');
+});
+
+test("a drive key after a choice in Examples drives, and keeps the example", async (t) => {
+  const page = await openCodePanel(t, "empty");
+  await page.getByLabel("Examples").focus();
+  await page.getByLabel("Examples").selectOption("Avoid walls");
+  const { x } = await page.evaluate(() => arena.getRover());
+  await page.keyboard.down("ArrowDown");
+  await page.waitForFunction((startX) => arena.getRover().x !== startX, x);
+  assert.match(await page.getByRole("textbox", { name: "Program" }).innerText(), /enableSensors/);
+});

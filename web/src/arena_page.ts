@@ -78,7 +78,10 @@ function addCodeToggle(arena: Arena): void {
   otherToggle.addEventListener("click", () => setOpen(false));
   setAction("code-toggle", async () => {
     if (!isStarted) {
-      await (await importCodePanel()).startCodePanel(arena);
+      const { startCodePanel } = await importCodePanel().catch((cause: unknown) => {
+        throw new Error("The editor could not be loaded. Try again in a moment.", { cause });
+      });
+      await startCodePanel(arena);
       isStarted = true;
     }
     if (otherToggle.ariaExpanded === "true") {

@@ -24,6 +24,23 @@ export function setSubmitAction(formId: string, action: Action): void {
   };
 }
 
+/**
+ * Runs `action` once an option of `select` is chosen, and returns the keys to the arena. An arrow key
+ * opens the menu, because in a closed one it would choose each option that it passes.
+ */
+export function setMenuAction(select: HTMLSelectElement, action: () => void): void {
+  select.onkeydown = (event) => {
+    if (event.key.startsWith("Arrow") && "showPicker" in select) {
+      event.preventDefault();
+      select.showPicker();
+    }
+  };
+  select.onchange = () => {
+    select.blur();
+    action();
+  };
+}
+
 export function createButton(text: string, action: Action, className = ""): HTMLButtonElement {
   const button = createElement("button", { className, type: "button" }, text);
   button.onclick = () => runAction(button, action);
@@ -44,6 +61,7 @@ export function createRow(title: string, detail: string, ...buttons: HTMLElement
 /** Keeps the rows whose items are unchanged, so that a poll does not swallow a click. */
 export function showRows<Item>(listId: string, items: Item[], create: (item: Item) => HTMLElement) {
   const list = getElement(listId);
+  list.dataset.state = "current";
   const rows = new Map([...list.querySelectorAll("li")].map((row) => [row.dataset.key, row]));
   const keys = items.map((item) => JSON.stringify(item));
   rows.forEach((row, key) => keys.includes(key ?? "") || row.remove());
@@ -54,6 +72,11 @@ export function showRows<Item>(listId: string, items: Item[], create: (item: Ite
       list.insertBefore(row, list.children[index] ?? null);
     }
   });
+}
+
+/** Until the next showRows(), the list says that it is not current, and never that it is empty. */
+export function markListOutdated(listId: string): void {
+  getElement(listId).dataset.state = "outdated";
 }
 
 export function downloadFile(fileName: string, content: BlobPart): void {

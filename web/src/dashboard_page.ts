@@ -4,6 +4,7 @@ import {
   createRow,
   formatCount,
   formatDate,
+  markListOutdated,
   setSubmitAction,
   showRows,
 } from "./controls";
@@ -96,9 +97,7 @@ async function createArena(api: Api, creationKey: CreationKey): Promise<void> {
     api.createArena(name, scene, { idempotencyKey }),
   );
   form.reset();
-  await refreshArenaList(api).catch(() => {
-    throw new Error(`“${name}” was created, but the list is not up to date. Reload the page.`);
-  });
+  await refreshAfterChange(api, `“${name}” was created`);
 }
 
 async function importExperiment(api: Api, input: HTMLInputElement): Promise<void> {
@@ -125,7 +124,15 @@ async function importExperiment(api: Api, input: HTMLInputElement): Promise<void
     Object.assign(input, { disabled: false, value: "" });
     setText("import-progress", "");
   }
-  await refreshArenaList(api);
+  await refreshAfterChange(api, `${file.name} was imported`);
+}
+
+/** The list's own error would suggest that `change` had failed. */
+async function refreshAfterChange(api: Api, change: string): Promise<void> {
+  await refreshArenaList(api).catch(() => {
+    markListOutdated("arena-list");
+    throw new Error(`${change}, but the list is not up to date. Reload the page.`);
+  });
 }
 
 async function refreshArenaList(api: Api): Promise<void> {
@@ -143,7 +150,7 @@ function createKeepRunningCheckbox(api: Api, { id, keepsRunning }: ArenaSummary)
       reportError(error);
     });
     checkbox.disabled = false;
-    await refreshArenaList(api).catch(reportError);
+    await refreshArenaList(api).catch(() => markListOutdated("arena-list"));
   };
   const title = "Otherwise the arena stops a minute after everyone has left, until someone returns";
   return createElement("label", { title }, checkbox, "Keep running");
@@ -166,7 +173,7 @@ function createArenaRow(api: Api, arena: ArenaSummary): HTMLElement {
     const data = `its whole history${deleteExperiments ? experiments : ""}`;
     if (confirm(`Delete “${name}” with ${data}? This cannot be undone.`)) {
       await api.deleteArena(id, { deleteExperiments });
-      await refreshArenaList(api);
+      await refreshAfterChange(api, `“${name}” was deleted`);
     }
   };
   const deleteIfPresent = () =>

@@ -6,7 +6,14 @@ import {
   TickarenaError,
   TICKS_PER_SECOND,
 } from "tickarena";
-import { createButton, createRow, downloadFile, setSubmitAction, showRows } from "./controls";
+import {
+  createButton,
+  createRow,
+  downloadFile,
+  markListOutdated,
+  setSubmitAction,
+  showRows,
+} from "./controls";
 import { getElement, showToast } from "./dom";
 import { canTeach, makeLink, type PageLink } from "./links";
 import type { TickRange } from "./measurement_cache";
@@ -14,6 +21,8 @@ import { Recorder } from "./recorder";
 import { pollWhileVisible } from "./side_panel";
 
 const POLL_INTERVAL_MS = 5000;
+
+const markOutdated = () => markListOutdated("experiment-list");
 
 /** Lists an arena's experiments for every role, and saves them for a teacher. */
 export class ExperimentPanel {
@@ -26,7 +35,7 @@ export class ExperimentPanel {
     private readonly openLink: (url: string) => void,
   ) {
     this.api = new Api(link);
-    pollWhileVisible(() => this.refreshList(), POLL_INTERVAL_MS);
+    pollWhileVisible(() => this.refreshList(), POLL_INTERVAL_MS, markOutdated);
   }
 
   /** Offers to save the ticks between two presses of a button, also across a reload. */
@@ -52,7 +61,7 @@ export class ExperimentPanel {
 
   private async saveExperiment(range: TickRange): Promise<boolean> {
     try {
-      await this.api.saveExperiment(this.arenaId, this.nameInput.value, range);
+      await this.api.saveExperiment(this.arenaId, this.nameInput.value.trim(), range);
     } catch (error) {
       if (!(error instanceof TickarenaError && error.code === "conflict")) {
         throw error;
@@ -62,7 +71,7 @@ export class ExperimentPanel {
     }
     this.nameInput.value = "";
     // The experiment is saved even if this fails, and the next poll lists it.
-    void this.refreshList().catch(() => undefined);
+    void this.refreshList().catch(markOutdated);
     return true;
   }
 
@@ -83,13 +92,17 @@ export class ExperimentPanel {
     const deleteExperiment = async () => {
       if (confirm(`Delete the experiment “${name}”? This cannot be undone.`)) {
         await api.deleteExperiment(arenaId, id);
-        await this.refreshList();
+        await this.refreshList().catch(markOutdated);
       }
     };
     if (link.isAccount) {
       buttons.push(createButton("Delete", deleteExperiment, "danger"));
     }
     const seconds = ((lastTick - firstTick + 1) / TICKS_PER_SECOND).toFixed(1);
-    return createRow(name, `${seconds} s · ticks ${firstTick} to ${lastTick}`, ...buttons);
+    return createRow(
+      name,
+      `${seconds} s with any pauses · ticks ${firstTick} to ${lastTick}`,
+      ...buttons,
+    );
   }
 }

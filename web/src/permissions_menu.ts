@@ -1,6 +1,7 @@
 import type { Api, Arena, ArenaControls, Permissions } from "tickarena";
+import { setMenuAction } from "./controls";
 import { getElement } from "./dom";
-import { reportError, reportOutcome } from "./messages";
+import { reportOutcome } from "./messages";
 
 const DEFAULT_PRESET = {
   isDriveOnly: false,
@@ -37,7 +38,7 @@ export class PermissionsMenu {
     private readonly api: Api,
     private readonly arena: Arena,
   ) {
-    this.select.onchange = () => void this.applyPreset(PRESETS[this.select.value]);
+    setMenuAction(this.select, () => void this.applyPreset(PRESETS[this.select.value]));
     // The snapshot may be of a new log generation, whose tick numbers are not comparable.
     arena.on("tick", ({ isSnapshot }) => isSnapshot && (this.controls = undefined));
   }
@@ -72,17 +73,13 @@ export class PermissionsMenu {
   }
 
   private async applyPreset(preset: Permissions): Promise<void> {
-    this.select.blur();
     this.select.disabled = true;
-    try {
-      const outcome = this.arena.setPermissions(preset);
-      reportOutcome(outcome);
-      await outcome;
-      this.controls = undefined;
-      await this.readControls();
-    } catch (error) {
-      reportError(error);
-    }
+    const outcome = this.arena.setPermissions(preset);
+    reportOutcome(outcome);
+    await outcome;
+    this.controls = undefined;
+    // A failed read says nothing about the command. The menu shows no preset until the next poll.
+    await this.readControls().catch(() => undefined);
     this.select.disabled = false;
     this.showPreset();
   }

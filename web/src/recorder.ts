@@ -34,6 +34,8 @@ export class Recorder {
     });
     this.showState();
     ignoreRepeatedPresses();
+    // The button appears under the pointer, where the second click of a double click lands.
+    getElement("cancel-recording").onclick = ({ detail }) => detail <= 1 && this.setMarks({});
     setSubmitAction("experiment-form", () =>
       this.marks.firstTick ? this.saveRecording(this.marks.firstTick) : this.startRecording(),
     );
@@ -104,6 +106,7 @@ export class Recorder {
     const seconds = Math.max(0, lastTick - firstTick) / TICKS_PER_SECOND;
     setText("save-experiment", firstTick ? `Save ${seconds.toFixed(0)} s` : "Record");
     getElement("save-experiment").classList.toggle("primary", firstTick > 0);
+    getElement("cancel-recording").hidden = firstTick === 0;
   }
 }
 

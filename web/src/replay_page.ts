@@ -8,6 +8,7 @@ import { ExperimentPanel } from "./experiment_panel";
 import { canTeach, copyShareLink, makeLink, type PageLink } from "./links";
 import { MeasurementPanel } from "./measurement_panel";
 import { Renderer } from "./render/renderer";
+import { startLinkList } from "./share_panel";
 import { showSidePanel } from "./side_panel";
 import { Timeline } from "./timeline";
 
@@ -35,7 +36,11 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
   renderer.camera.bottomInsetPx = getElement("timeline").offsetHeight;
   const measurements = new MeasurementPanel(replay, `${name}.csv`);
   const experiments = new ExperimentPanel(link, arenaId, (url) => location.assign(url));
-  if (!replay.experiment) {
+  const tickCount = replay.lastTick - replay.firstTick;
+  if (canTeach(link.role)) {
+    startLinkList(new Api(link), arenaId);
+  }
+  if (!replay.experiment && tickCount > 0) {
     experiments.addRangeForm(replay);
   }
   addTickActions(link, arenaId, replay);
@@ -44,10 +49,14 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
   cameraControls.setGestureHandler(measurements);
   replay
     .verify((tick) => {
-      const fraction = (tick - replay.firstTick) / (replay.lastTick - replay.firstTick || 1);
+      const fraction = (tick - replay.firstTick) / (tickCount || 1);
       showStatus(`Verifying ${Math.floor(100 * fraction)} %`, "warning");
     })
-    .then(() => showStatus(`All ${replay.lastTick - replay.firstTick} hashes match`, "good"))
+    .then(() =>
+      tickCount > 0
+        ? showStatus(`All ${tickCount} hashes match`, "good")
+        : showStatus("No ticks to replay yet", "warning"),
+    )
     .catch((error: Error) => showStatus(error.message, "bad"));
 
   let [table, tableTick] = [replay.getBodyTable(), replay.tick];
@@ -87,11 +96,13 @@ function addTickActions(link: PageLink, arenaId: number, replay: Replay): void {
   const api = new Api(link);
   setAction("copy-tick-link", async () => {
     const { tick } = replay;
+    const experiments = await api.listExperiments(arenaId);
+    if (replay.experiment && !experiments.some(({ id }) => id === replay.experiment?.id)) {
+      return showToast("This experiment was deleted, so no link was copied.");
+    }
     const experiment =
       replay.experiment ??
-      (await api.listExperiments(arenaId)).find(
-        ({ firstTick, lastTick }) => firstTick - 1 <= tick && tick <= lastTick,
-      );
+      experiments.find(({ firstTick, lastTick }) => firstTick - 1 <= tick && tick <= lastTick);
     if (!experiment) {
       return showToast("Others can replay only experiments. Save one that includes this tick.");
     }

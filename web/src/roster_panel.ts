@@ -1,6 +1,14 @@
 import type { Api, Arena, RosterEntry } from "tickarena";
 import type { CameraControls } from "./camera_controls";
-import { createButton, createRow, formatCount, formatNames, setAction, showRows } from "./controls";
+import {
+  createButton,
+  createRow,
+  formatCount,
+  formatNames,
+  markListOutdated,
+  setAction,
+  showRows,
+} from "./controls";
 import { createElement, getElement, setText } from "./dom";
 import type { PermissionsMenu } from "./permissions_menu";
 import { getParticipantColor } from "./render/palette";
@@ -63,12 +71,13 @@ export class RosterPanel {
         this.arena.id,
         students.map(({ id }) => id),
       );
-      await this.refreshRoster();
+      await this.refreshRoster().catch(() => this.showOutdated());
     }
   }
 
   private showOutdated(): void {
     this.showStudents(this.students.map((student) => ({ ...student, status: "unknown" })));
+    markListOutdated("roster");
     setText("roster-summary", "Not up to date");
     this.permissions.update(Infinity);
   }
@@ -84,7 +93,7 @@ export class RosterPanel {
     const removeStudent = async () => {
       if (confirm(`Remove ${name}, with their rover and everything that they added?`)) {
         await this.api.removeStudent(this.arena.id, student.id);
-        await this.refreshRoster();
+        await this.refreshRoster().catch(() => this.showOutdated());
       }
     };
     const row = createRow(

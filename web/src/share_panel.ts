@@ -1,10 +1,20 @@
 import { type Api, type LinkRecord, readTokenClaims } from "tickarena";
-import { createButton, createRow, formatDate, formatNames, setAction, showRows } from "./controls";
-import { getElement } from "./dom";
+import {
+  createButton,
+  createRow,
+  formatDate,
+  formatNames,
+  markListOutdated,
+  setAction,
+  showRows,
+} from "./controls";
+import { getElement, setText } from "./dom";
 import { copyShareLink } from "./links";
 import { pollWhileVisible } from "./side_panel";
 
 const POLL_INTERVAL_MS = 5000;
+
+const markOutdated = () => markListOutdated("link-list");
 
 function getLinkName({ id, role }: LinkRecord): string {
   return `${role[0].toUpperCase()}${role.slice(1)} link ${id}`;
@@ -64,7 +74,7 @@ export function startSharePanel(api: Api, arenaId: number): void {
       if (confirm(await describeRevocation(api, arenaId, link))) {
         await api.revokeLink(arenaId, link.id);
         output.hidden = true;
-        await refreshList();
+        await refreshList().catch(markOutdated);
       }
     };
     const usage = link.role === "spectator" ? "" : `${link.participantCount} joined · `;
@@ -82,8 +92,17 @@ export function startSharePanel(api: Api, arenaId: number): void {
       // The page may be on a projector.
       output.hidden = role === "teacher";
       output.value = output.hidden ? "" : url;
-      await refreshList();
+      await refreshList().catch(markOutdated);
     });
   }
-  pollWhileVisible(refreshList, POLL_INTERVAL_MS);
+  pollWhileVisible(refreshList, POLL_INTERVAL_MS, markOutdated);
+}
+
+/** Only lists and revokes links. An imported experiment has no other page for that. */
+export function startLinkList(api: Api, arenaId: number): void {
+  setText("share-title", "Links");
+  getElement("share-buttons").hidden = true;
+  getElement("panel").append(getElement("share-section"));
+  getElement("share-section").hidden = false;
+  startSharePanel(api, arenaId);
 }

@@ -5,8 +5,9 @@ import { oneDark } from "@codemirror/theme-one-dark";
 import { keymap } from "@codemirror/view";
 import { basicSetup, EditorView } from "codemirror";
 import type { Arena } from "tickarena";
+import { setMenuAction } from "../controls";
 import { createElement, getElement, showToast } from "../dom";
-import { readItem, writeItem } from "../storage";
+import { Drafts } from "./drafts";
 import { getExamples } from "./examples";
 import { ProgramRun } from "./program_run";
 import { preloadSandbox } from "./program_sandbox";
@@ -29,20 +30,20 @@ const QUERY_METHODS: (keyof Arena)[] = [
   "waitForTick",
 ];
 
-function createEditor(draftKey: string, defaultSource: string, runProgram: () => void): EditorView {
+function createEditor(drafts: Drafts, defaultSource: string, runProgram: () => void): EditorView {
   const methods = [...FORWARDED_METHODS, ...QUERY_METHODS].map(
     (name) => [name, () => undefined] as const,
   );
   const scope = { arena: Object.fromEntries(methods), console, Math };
   let hasWarned = false;
-  let storedSource = readItem("localStorage", draftKey);
+  let storedSource = drafts.readSource();
   const saveDraft = (source: string) => {
     // Writing a loaded draft back could overwrite a still newer one.
     if (source === storedSource) {
       return;
     }
     storedSource = source;
-    if (!writeItem("localStorage", draftKey, source) && !hasWarned) {
+    if (!drafts.writeSource(source) && !hasWarned) {
       hasWarned = true;
       showToast("This browser does not keep your program. Copy it before you leave the page.");
     }
@@ -64,7 +65,7 @@ function createEditor(draftKey: string, defaultSource: string, runProgram: () =>
   });
   // Each tab follows the stored draft, so an edit never starts from an outdated one.
   const loadDraft = () => {
-    const source = readItem("localStorage", draftKey);
+    const source = drafts.readSource();
     if (source !== undefined && source !== storedSource) {
       storedSource = source;
       editor.dispatch({ changes: { from: 0, to: editor.state.doc.length, insert: source } });
@@ -74,15 +75,31 @@ function createEditor(draftKey: string, defaultSource: string, runProgram: () =>
   return editor;
 }
 
+let isScrollRequested = false;
+
+/** Precedes a new line. Reads the layout once per frame, and leaves a reader who has scrolled up. */
+function keepScrolledToEnd(output: HTMLElement): void {
+  if (!isScrollRequested) {
+    isScrollRequested = true;
+    const isAtEnd = output.scrollHeight - output.scrollTop - output.clientHeight < 2;
+    requestAnimationFrame(() => {
+      isScrollRequested = false;
+      if (isAtEnd) {
+        output.scrollTo(0, output.scrollHeight);
+      }
+    });
+  }
+}
+
 function printLine(editor: EditorView, { level, text, lineNumber }: OutputLine): void {
   const output = getElement("program-output");
   const row = createElement("div", {}, lineNumber ? `Line ${lineNumber}: ${text}` : text);
   row.dataset.level = level;
+  keepScrolledToEnd(output);
   output.append(row);
   if (output.childElementCount > OUTPUT_LINE_COUNT_MAX) {
     output.firstElementChild?.remove();
   }
-  requestAnimationFrame(() => row.nextSibling ?? output.scrollTo(0, output.scrollHeight));
   if (level === "error" && lineNumber && lineNumber <= editor.state.doc.lines) {
     const { from, to } = editor.state.doc.line(lineNumber);
     editor.dispatch(
@@ -92,7 +109,7 @@ function printLine(editor: EditorView, { level, text, lineNumber }: OutputLine):
   }
 }
 
-/** Edits and runs a program. The browser keeps one draft for each name, across arenas. */
+/** Edits and runs a program. */
 export async function startCodePanel(arena: Arena): Promise<void> {
   await preloadSandbox();
   const examples = getExamples(arena.role === "teacher");
@@ -112,18 +129,23 @@ export async function startCodePanel(arena: Arena): Promise<void> {
     );
     run = newRun;
   };
-  const draftKey = `program:${arena.participantName.normalize().toLowerCase()}`;
-  const editor = createEditor(draftKey, examples[0][1], runProgram);
+  const drafts = new Drafts(arena);
+  const editor = createEditor(drafts, examples[0][1], runProgram);
   Object.assign(getElement("run-program"), { disabled: false, onclick: runProgram });
   stopButton.onclick = () => run?.stop();
 
   const select = getElement<HTMLSelectElement>("examples");
-  select.append(...examples.map(([title, source]) => new Option(title, source)));
-  select.onchange = () => {
+  select.append(
+    ...examples.map(([title, source]) => new Option(title, source)),
+    ...drafts
+      .listOtherDrafts()
+      .map(([name, source]) => new Option(`My program in “${name}”`, source)),
+  );
+  setMenuAction(select, () => {
     const draft = editor.state.sliceDoc();
     if (examples.some(([, source]) => source === draft) || confirm("Replace your program?")) {
       editor.dispatch({ changes: { from: 0, to: draft.length, insert: select.value } });
     }
     select.value = "";
-  };
+  });
 }

@@ -11,16 +11,14 @@ import {
   TickarenaError,
   TICKS_PER_SECOND,
 } from "tickarena";
-import { formatValue, truncateText } from "./format_value";
+import { formatValue } from "./format_value";
 import { ProgramArena } from "./program_arena";
+import { LINE_LENGTH_MAX, ProgramOutput } from "./program_output";
 import { compileProgram, findLineNumber } from "./program_source";
 import type { ForwardedMethod, OutputLine, PageMessage, ViewCopy, WorkerMessage } from "./protocol";
 
 /** A further call throws, so that a loop without `await` cannot flood the page. */
 const PENDING_CALL_COUNT_MAX = 256;
-/** Further lines in the same second are dropped, for the same reason. */
-const LINES_PER_SECOND_MAX = 500;
-const LINE_LENGTH_MAX = 2000;
 /** An unhandled rejection is reported by a later task, before which a program must not finish. */
 const REJECTION_DELAY_MS = 50;
 /** An older view waited while the program computed, so the page may have a newer tick. */
@@ -31,7 +29,7 @@ type CallResult = PageMessage & { type: "result" };
 const pendingCalls = new Map<number, (result: CallResult) => void>();
 const timerIds = new Set<number>();
 const warnings = new Set<string>();
-const output = { second: 0, lineCount: 0 };
+const output = new ProgramOutput((line) => sendMessage({ type: "output", line }));
 let pagePort: MessagePort;
 /** Defined from the first view on, with which the program starts. */
 let arena: ProgramArena | undefined;
@@ -45,26 +43,14 @@ function sendMessage(message: WorkerMessage): void {
   pagePort.postMessage(message);
 }
 
-function printLine(line: OutputLine): void {
-  const second = Math.floor(performance.now() / 1000);
-  output.lineCount = second === output.second ? output.lineCount + 1 : 1;
-  output.second = second;
-  if (output.lineCount <= LINES_PER_SECOND_MAX) {
-    sendMessage({
-      type: "output",
-      line: { ...line, text: truncateText(line.text, LINE_LENGTH_MAX) },
-    });
-  } else if (output.lineCount === LINES_PER_SECOND_MAX + 1) {
-    sendMessage({
-      type: "output",
-      line: { level: "warning", text: "Too much output: some lines are left out." },
-    });
-  }
+function exitProgram(error?: OutputLine): void {
+  output.flushLines();
+  sendMessage({ type: "exit", error });
 }
 
 function exitWithError(error: unknown, lineNumber = findLineNumber(error)): void {
   const text = formatValue(error, LINE_LENGTH_MAX).replace(/ \(\d+:\d+\)$/, "");
-  sendMessage({ type: "exit", error: { level: "error", text, lineNumber } });
+  exitProgram({ level: "error", text, lineNumber });
 }
 
 /** Programs rarely await a command, so one without effect is reported, once for each line. */
@@ -75,7 +61,11 @@ function warnAboutOutcome(method: string, outcome?: CommandOutcome, lineNumber?:
       warnings.add(key);
       const cause =
         outcome.status === "refused" ? outcome.message : outcome.code.replaceAll("_", " ");
-      printLine({ level: "warning", text: `${method}() had no effect: ${cause}`, lineNumber });
+      output.printLine({
+        level: "warning",
+        text: `${method}() had no effect: ${cause}`,
+        lineNumber,
+      });
     }
   }
 }
@@ -142,20 +132,7 @@ function generateUuid(): string {
 
 async function runProgram(view: ViewCopy): Promise<void> {
   arena = new ProgramArena(view, callPage);
-  const createPrinter =
-    (level: OutputLine["level"]) =>
-    (...values: unknown[]) =>
-      printLine({
-        level,
-        text: values.map((value) => formatValue(value, LINE_LENGTH_MAX)).join(" "),
-      });
-  const log = createPrinter("log");
-  Object.assign(console, {
-    log,
-    info: log,
-    warn: createPrinter("warning"),
-    error: createPrinter("error"),
-  });
+  output.replaceConsole();
   // With joinArena() and `process`, a program for Node.js runs unchanged.
   const joinArena = () => Promise.resolve(arena?.createClient());
   Object.assign(self, { arena, joinArena, process: { argv: [] } });
@@ -201,7 +178,7 @@ function handleMessage({ data: message }: MessageEvent<PageMessage>): void {
     handleResult(message);
   } else if (hasReturned && !arena?.hasListeners && pendingCalls.size + timerIds.size === 0) {
     // The view is not acknowledged, so no further one follows.
-    setTimeout(() => sendMessage({ type: "exit" }), REJECTION_DELAY_MS);
+    setTimeout(exitProgram, REJECTION_DELAY_MS);
   } else {
     handleView(message.view);
   }
