@@ -40,8 +40,10 @@ struct StreamOptions {
   size_t send_buffer_bytes = 0;
   /// Bounds the unread bytes that the kernel holds for the stream; 0 keeps the system default.
   size_t receive_buffer_bytes = 0;
-  /// For listen(): lets several event loops of the process accept on the same address.
+  /// For listen(): lets other event loops of the process accept on the same address.
   bool shares_address = false;
+  /// With `shares_address`: another loop already listens. Otherwise the address must be free.
+  bool joins_listener = false;
   /// For connect(): if not empty, the local IP address instead of the process's.
   std::string source_ip_address;
 };

@@ -150,7 +150,8 @@ SocketStreams::SystemError SocketStreams::listen_on_endpoint(const tcp::endpoint
     }
   });
   set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, options.shares_address ? 1 : 0);
+  // The first listener binds without SO_REUSEPORT, so that it cannot join those of another process.
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, options.joins_listener ? 1 : 0);
   set_socket_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   apply_stream_options(socket, options);
   SystemError error;
@@ -162,6 +163,8 @@ SocketStreams::SystemError SocketStreams::listen_on_endpoint(const tcp::endpoint
   }
   if (error) {
     listeners_.pop_back();
+  } else if (options.shares_address) {
+    set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   }
   return error;
 }

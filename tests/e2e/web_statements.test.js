@@ -47,7 +47,8 @@ test("a list is called empty only after it was loaded", async (t) => {
   await Promise.all(heldRoutes.map(failReads));
   await waitUntil(async () => (await readNotes()).every((note) => note === OUTDATED_TEXT));
   handleRoute = (route) => route.fallback();
-  await waitUntil(async () => (await readNotes()).join() === "None saved yet.,No students.,");
+  await waitUntil(async () => !(await readNotes()).includes(OUTDATED_TEXT));
+  assert.deepEqual((await readNotes()).slice(0, 2), ["None saved yet.", "No students."]);
 });
 
 test("no link is copied for an experiment that was deleted", async (t) => {

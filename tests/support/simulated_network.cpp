@@ -67,7 +67,7 @@ void SimulatedNetwork::reset_random_stream(const std::string& host) {
 Result<void> SimulatedNetwork::listen(SimulatedEnvironment& loop, const std::string& address,
                                       const StreamOptions& options, StreamHandler& handler) {
   auto& listeners = listeners_[loop.get_host() + address.substr(address.rfind(':'))];
-  if (!listeners.empty() && !options.shares_address) {
+  if (!listeners.empty() && !options.joins_listener) {
     return make_error(ErrorCode::kIoError, "cannot listen on {}: address in use", address);
   }
   listeners.push_back({&loop, options, &handler});

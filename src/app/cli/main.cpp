@@ -18,6 +18,7 @@
 #include "app/cli/log_export_command.hpp"
 #include "app/cli/migrate_command.hpp"
 #include "app/cli/node_command.hpp"
+#include "app/cli/reload_command.hpp"
 #include "app/cli/replay_command.hpp"
 #include "app/cli/standard_streams.hpp"
 #include "app/cli/status_command.hpp"
@@ -226,6 +227,12 @@ class CommandLine {
     command.add_option("--config", config_file_, "TOML file; see docs/configuration.md")
         ->required();
     command.add_flag("--check", is_check_only_, "Only validate the configuration and its files");
+    add_command(app_, "reload",
+                "Have a node on this host read its certificates and token keys again",
+                [this] { return reload_node(process_id_); })
+        .add_option("process_id", process_id_, "Of the node")
+        ->required()
+        ->check(CLI::PositiveNumber);
   }
 
   void add_arena_commands() {
@@ -677,6 +684,7 @@ class CommandLine {
   ConnectionOptions connection_;
   LocalClusterOptions up_{.data_directory = kDefaultDataDirectory, .port = 8080};
   std::string config_file_;
+  pid_t process_id_ = 0;
   bool is_check_only_ = false;
   CreateArenaOptions create_;
   TokenOptions token_;

@@ -4,8 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
-#include <thread>
 
+#include "app/cli/reload_command.hpp"
+#include "app/cli/signal_listener.hpp"
 #include "app/local_cluster/cluster_directory.hpp"
 #include "app/monitoring/event_counters.hpp"
 #include "app/monitoring/node_log.hpp"
@@ -22,40 +23,6 @@
 
 namespace tickarena::cli {
 namespace {
-
-sigset_t make_signal_set(int signal_number) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, signal_number);
-  return signals;
-}
-
-/// Threads that start later inherit the mask.
-void block_signal(int signal_number) {
-  const sigset_t signals = make_signal_set(signal_number);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
-
-/// Runs `task` on its own thread for each `signal_number`, which all threads must have blocked.
-class SignalListener {
- public:
-  SignalListener(int signal_number, Task task)
-      : signal_number_(signal_number),
-        thread_([signal_number, task = std::move(task)](const std::stop_token& stop_token) {
-          const sigset_t signals = make_signal_set(signal_number);
-          for (int number = 0; sigwait(&signals, &number) == 0 && !stop_token.stop_requested();) {
-            task();
-          }
-        }) {}
-  ~SignalListener() {
-    thread_.request_stop();
-    pthread_kill(thread_.native_handle(), signal_number_);
-  }
-
- private:
-  int signal_number_;
-  std::jthread thread_;
-};
 
 /// Makes the node unready while a certificate has expired. Open links outlast the expiry, so no
 /// other check notices that a restarted node cannot rejoin.
@@ -79,13 +46,15 @@ class CertificateObserver final : private ClusterObserver {
   const Runtime& runtime_;
 };
 
-void reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
-  if (const Result<void> result = runtime.reload_certificates()) {
-    monitor.read_certificates();
-    spdlog::info("reloaded the certificates");
-  } else {
+/// Logs the result, and returns whether it is a success.
+bool reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
+  if (const Result<void> result = runtime.reload_certificates(); !result) {
     spdlog::error("keeping the previous certificates: {}", result.error().message);
+    return false;
   }
+  monitor.read_certificates();
+  spdlog::info("reloaded the certificates");
+  return true;
 }
 
 /// Returns a function for map_error() that names the configuration `key` in the message.
@@ -122,20 +91,23 @@ Result<void> load_token_keys(const NodeConfig& config, NodeResources& resources)
   return {};
 }
 
-void reload_token_keys(const NodeConfig& config, TokenAuthority& authority) {
+/// As reload_certificates().
+bool reload_token_keys(const NodeConfig& config, TokenAuthority& authority) {
   NodeResources resources;
   if (const Result<void> result = load_token_keys(config, resources).and_then([&] {
         return authority.set_keys(resources.token_key, resources.token_public_keys);
-      })) {
-    if (const Result<void> complete =
-            authority.get_revocations()->get_keys().check_completeness()) {
-      spdlog::info("reloaded the token keys");
-    } else {
-      spdlog::error("reloaded the token keys, but {}", complete.error().message);
-    }
-  } else {
+      });
+      !result) {
     spdlog::error("keeping the previous token keys: {}", result.error().message);
+    return false;
   }
+  if (const Result<void> complete = authority.get_revocations()->get_keys().check_completeness();
+      !complete) {
+    spdlog::error("reloaded the token keys, but {}", complete.error().message);
+    return false;
+  }
+  spdlog::info("reloaded the token keys");
+  return true;
 }
 
 Result<NodeResources> load_resources(const NodeConfig& config) {
@@ -232,13 +204,13 @@ Result<void> run_node(const std::string& config_file) {
   TICKARENA_RETURN_IF_ERROR(node);
   const auto certificate_observer =
       std::make_unique<CertificateObserver>((*node)->get_cluster(), runtime);
-  const SignalListener reload_listener(SIGHUP, [&] {
-    reload_certificates(runtime, monitor);
-    if (TokenAuthority* authority = (*node)->find_token_authority()) {
-      reload_token_keys(*config, *authority);
-    }
+  const SignalListener reload_listener(SIGHUP, [&](const siginfo_t& request) {
+    TokenAuthority* authority = (*node)->find_token_authority();
+    answer_reload(request, {.has_certificates = reload_certificates(runtime, monitor),
+                            .has_token_keys =
+                                authority == nullptr || reload_token_keys(*config, *authority)});
   });
-  const SignalListener stop_listener(SIGTERM, [&runtime, &node] {
+  const SignalListener stop_listener(SIGTERM, [&runtime, &node](const siginfo_t& /*info*/) {
     runtime.get_environment().post([&runtime, &node] {
       if ((*node)->get_cluster().is_stopping()) {
         runtime.stop();
@@ -250,7 +222,7 @@ Result<void> run_node(const std::string& config_file) {
   std::optional<SignalListener> fault_listener;
   if (Simulator* simulator = (*node)->find_simulator();
       simulator != nullptr && config->enable_fault_injection) {
-    fault_listener.emplace(SIGUSR1, [&runtime, simulator] {
+    fault_listener.emplace(SIGUSR1, [&runtime, simulator](const siginfo_t& /*info*/) {
       runtime.get_environment().post(
           [simulator] { simulator->inject_fault(ReplicaFault::kAwakeBody); });
     });

@@ -59,7 +59,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
 
   Result<void> listen() {
     for (Loop& loop : loops_) {
-      TICKARENA_RETURN_IF_ERROR(loop.viewers->listen(options_, loops_.size() > 1));
+      TICKARENA_RETURN_IF_ERROR(loop.viewers->listen(options_, &loop != &loops_.front()));
     }
     return {};
   }

@@ -64,10 +64,11 @@ ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_aut
   environment.add_poller(*this);
 }
 
-Result<void> ViewerLoop::listen(const RouterOptions& options, bool shares_address) {
+Result<void> ViewerLoop::listen(const RouterOptions& options, bool joins_listener) {
   return http_server_.listen(options.listen_address, {.uses_tls = options.uses_tls,
                                                       .send_buffer_bytes = kSendBufferBytes,
-                                                      .shares_address = shares_address});
+                                                      .shares_address = loop_count_ > 1,
+                                                      .joins_listener = joins_listener});
 }
 
 void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at) {

@@ -41,7 +41,8 @@ class ViewerLoop final : private HttpHandler,
   ViewerLoop(Environment& environment, const TokenAuthority& token_authority, ViewerQuota& quota,
              SessionLinks& session_links, uint32_t loop_count, Callbacks callbacks);
 
-  Result<void> listen(const RouterOptions& options, bool shares_address);
+  /// See StreamOptions::joins_listener.
+  Result<void> listen(const RouterOptions& options, bool joins_listener);
   void apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at);
   /// Called with every cluster map. The first call makes the router ready.
   void set_handover_plan(HandoverPlan plan);
