@@ -27,6 +27,7 @@ ENDPOINTS = [
     ("POST", ARENA + "/links", TEACHERS, {"role": "student"}),
     ("GET", ARENA + "/links", TEACHERS, None),
     ("GET", ARENA + "/roster", TEACHERS, None),
+    ("GET", ARENA + "/participants", TEACHERS, None),
     ("POST", ARENA + "/roster/clear", TEACHERS, None),
     ("POST", ARENA + "/actions", TEACHERS, {"action": "resume"}),
     ("GET", ARENA + "/controls", TEACHERS, None),

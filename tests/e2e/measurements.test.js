@@ -11,7 +11,7 @@ after(() => cluster.stop());
 test("formatCsv needs no loaded replay, and accepts rows stored with release 0.1.0", () => {
   const row = { tick: 30, bodyId: 1, x: 2 ** -16, y: -0, angle: 0, velocityX: 1, velocityY: 2 };
   const csv = formatCsv([{ ...row, angularVelocity: 3, kineticEnergy: 4, potentialEnergy: 5 }]);
-  assert.equal(csv.split("\r\n")[1], '30,0.5,1,1.52587890625e-05,0,0,1,2,3,4,5,,,,"",""');
+  assert.equal(csv.split("\r\n")[1], '30,0.5,1,1.52587890625e-05,0,0,1,2,3,4,5,,,,"","",""');
 });
 
 test("a pause does not change the measured gravity, and both CSV writers agree", async (t) => {

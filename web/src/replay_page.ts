@@ -81,7 +81,10 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
       [table, tableTick] = [replay.getBodyTable(), targetTick];
     }
     cameraControls.update(table);
-    renderer.draw(replay, table, { selectedBodyId: measurements.findShownBodyId() });
+    renderer.draw(replay, table, {
+      names: replay.participantNames,
+      selectedBodyId: measurements.findShownBodyId(),
+    });
     measurements.showTick(replay.tick);
   };
   drawFrame();

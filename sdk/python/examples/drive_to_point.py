@@ -17,4 +17,4 @@ with join_arena(sys.argv[1], name="Ada", claims_rover=True) as arena:
         speed = min(3, 2 * distance) * max(0, math.cos(bearing))
         turn = math.remainder(bearing, math.tau)
         arena.drive(speed - turn, speed + turn)
-        arena.wait_for_tick(3)
+        arena.wait_for_steps(3)

@@ -51,6 +51,23 @@ class BlockingTest(unittest.TestCase):
         self.assertAlmostEqual(arena.get_joint_angle(details.joints[-1]), -0.5, delta=0.02)
         self.assertEqual(arena.return_rover(arm.id).result().code, "invalid")
 
+    def test_wait_for_steps_does_not_count_a_pause(self):
+        arena = self.join("teacher")
+        self.addCleanup(lambda: arena.set_paused(False).result())
+        arena.set_paused(True).result()
+        self.assertRaises(TimeoutError, arena.wait_for_steps, 2, timeout_s=0.5)
+
+        async def wait_through_pause():
+            async with await join_arena_async(LINKS["teacher"], timeout_s=TIMEOUT_S) as teacher:
+                wait = asyncio.create_task(teacher.wait_for_steps(20))
+                await teacher.wait_for_tick(30)
+                resume = await teacher.set_paused(False)
+                self.assertGreaterEqual((await wait).tick, resume.tick + 19)
+
+        asyncio.run(wait_through_pause())
+        start_tick = arena.tick_info.tick
+        self.assertGreaterEqual(arena.wait_for_steps(5, TIMEOUT_S).tick, start_tick + 5)
+
     def record_query_ticks(self, arena, query):
         """Returns the tick of each native query of `query()`, and lets ticks arrive after each."""
         connection, ticks = arena._connection, []

@@ -74,6 +74,8 @@ class Connection:
         token, urls = _get_credentials(join)
         sends_commands = join["role"] != "spectator"
         self._core = Core("create_client", token, sends_commands, urls, secrets.randbits(64))
+        #: The ticks since the join in which the world stepped.
+        self.step_count = 0
         self._closure: TickarenaError | None = None
         self._commands: dict[int, Future[CommandOutcome]] = {}
         self._saved_ticks: dict[int, int] = {}
@@ -326,7 +328,12 @@ class Connection:
             case "close":
                 self._close_socket(event["socket"])
             case "tick":
-                self._handle_tick(TickInfo(event["tick"], event["stateHash"], event["viewHash"]))
+                self.step_count = event["stepCount"]
+                self._handle_tick(
+                    TickInfo(
+                        event["tick"], event["stateHash"], event["viewHash"], event["generation"]
+                    )
+                )
             case "rejoin":
                 self._rejoin_event.set()
             case "participant":

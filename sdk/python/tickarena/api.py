@@ -118,14 +118,8 @@ class Api:
         return _read_record(ArenaDetails, self._request_json("POST", "/v1/arenas", body))
 
     def list_arenas(self) -> list[ArenaSummary]:
-        arenas: list[ArenaSummary] = []
-        query = ""
-        while True:
-            page = self._request_json("GET", f"/v1/arenas{query}")
-            arenas += [_read_record(ArenaSummary, arena) for arena in page["arenas"]]
-            if page["next_after"] is None:
-                return arenas
-            query = f"?after={page['next_after']}"
+        arenas = self._list_all_items("/v1/arenas", "arenas")
+        return [_read_record(ArenaSummary, arena) for arena in arenas]
 
     def get_arena(self, arena_id: int) -> ArenaDetails:
         return _read_record(ArenaDetails, self._request_json("GET", f"/v1/arenas/{arena_id}"))
@@ -166,6 +160,11 @@ class Api:
     def get_roster(self, arena_id: int) -> list[RosterEntry]:
         entries = self._request_json("GET", f"/v1/arenas/{arena_id}/roster")["participants"]
         return [_read_record(RosterEntry, entry) for entry in entries]
+
+    def get_participant_names(self, arena_id: int) -> dict[int, str]:
+        """Returns the latest name of everyone who ever joined, by participant id."""
+        entries = self._list_all_items(f"/v1/arenas/{arena_id}/participants", "participants")
+        return {entry["id"]: entry["name"] for entry in entries}
 
     def remove_student(self, arena_id: int, participant_id: int) -> None:
         """Disconnects a student, revokes their identity, and removes their rover and objects."""
@@ -253,6 +252,17 @@ class Api:
         path = f"{get_source_path(arena_id, experiment_id)}/fork"
         body = {"tick": tick, "name": name}
         return _read_record(ArenaDetails, self._request_json("POST", path, body))
+
+    def _list_all_items(self, path: str, key: str) -> list[Any]:
+        """Concatenates the array `key` of all pages of `path`."""
+        items: list[Any] = []
+        query = ""
+        while True:
+            page = self._request_json("GET", path + query)
+            items += page[key]
+            if page["next_after"] is None:
+                return items
+            query = f"?after={page['next_after']}"
 
     def _request_json(
         self, method: str, path: str, body: dict[str, Any] | None = None

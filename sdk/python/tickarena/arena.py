@@ -34,6 +34,17 @@ class Arena(Participant["Future[CommandOutcome]"]):
             self._connection.skip_catch_up(future)
         return future.result(0)
 
+    def wait_for_steps(self, step_count: int = 1, timeout_s: float | None = None) -> TickInfo:
+        """As wait_for_tick(), but in simulated time: the ticks of a pause do not count."""
+        deadline = None if timeout_s is None else time.monotonic() + timeout_s
+        target_count = self._connection.step_count + step_count
+        info = self.wait_for_tick(step_count, timeout_s)
+        while (remaining_count := target_count - self._connection.step_count) > 0:
+            info = self.wait_for_tick(
+                remaining_count, None if deadline is None else deadline - time.monotonic()
+            )
+        return info
+
     def wait_for_reading(
         self, tick_count: int = 1, timeout_s: float | None = None
     ) -> SensorReading:
@@ -65,6 +76,14 @@ class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
     async def wait_for_tick(self, tick_count: int = 1) -> TickInfo:
         """Waits until the view has advanced. Raises TickarenaError once the client is closed."""
         return await asyncio.wrap_future(self._connection.wait_for_tick(tick_count))
+
+    async def wait_for_steps(self, step_count: int = 1) -> TickInfo:
+        """As wait_for_tick(), but in simulated time: the ticks of a pause do not count."""
+        target_count = self._connection.step_count + step_count
+        info = await self.wait_for_tick(step_count)
+        while (remaining_count := target_count - self._connection.step_count) > 0:
+            info = await self.wait_for_tick(remaining_count)
+        return info
 
     async def wait_for_reading(self, tick_count: int = 1) -> SensorReading:
         """Waits for `tick_count` ticks, and then until get_reading() has a result."""
@@ -179,5 +198,5 @@ def _open_connection(
 
 def _is_inconclusive(outcome: CommandOutcome) -> bool:
     if outcome.status == "refused":
-        return outcome.code in RETRYABLE_CODES or outcome.code == "suspended"
+        return outcome.code in RETRYABLE_CODES or outcome.code in ("suspended", "tick_closed")
     return outcome.status in ("saved", "unresolved")

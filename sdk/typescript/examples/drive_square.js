@@ -3,16 +3,21 @@
 import { joinArena } from "tickarena";
 
 const arena = await joinArena(process.argv[2], { name: "Ada", claimsRover: true });
+if (arena.getProperties().gravity.y) throw new Error("This example needs an arena without gravity");
+
 async function driveFor(left, right, durationTicks) {
   await arena.drive({ left, right, durationTicks });
-  await arena.waitForTick(durationTicks);
+  await arena.waitForSteps(durationTicks);
 }
 
 async function turnLeft(angle) {
-  const target = arena.getRover().angle + angle;
-  for (let error = 1; Math.abs(error) > 0.02;) {
-    error = Math.sin(target - arena.getRover().angle);
-    await driveFor(-error, error, 3);
+  for (let remainingAngle = angle; Math.abs(remainingAngle) > 0.02;) {
+    const startAngle = arena.getRover().angle;
+    const speed = Math.max(-1, Math.min(1, remainingAngle));
+    await driveFor(-speed, speed, 3);
+    // Angles wrap around at ±π.
+    const change = arena.getRover().angle - startAngle;
+    remainingAngle -= Math.atan2(Math.sin(change), Math.cos(change));
   }
 }
 

@@ -11,7 +11,7 @@ for (;;) {
   const speed = Math.min(3, 2 * distance) * Math.max(0, Math.cos(bearing));
   const turn = Math.atan2(Math.sin(bearing), Math.cos(bearing));
   arena.drive({ left: speed - turn, right: speed + turn });
-  await arena.waitForTick(3);
+  await arena.waitForSteps(3);
 }
 const { tick } = await arena.drive({ left: 0, right: 0 });
 console.log(`Arrived at tick ${tick}`);

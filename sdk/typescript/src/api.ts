@@ -133,20 +133,8 @@ export class Api {
     return requestJson(this.endpoint, "POST", "/v1/arenas", body);
   }
 
-  async listArenas(): Promise<ArenaSummary[]> {
-    const arenas: ArenaSummary[] = [];
-    for (let query = ""; ;) {
-      const page = await requestJson<{ arenas: ArenaSummary[]; nextAfter: number | null }>(
-        this.endpoint,
-        "GET",
-        `/v1/arenas${query}`,
-      );
-      arenas.push(...page.arenas);
-      if (page.nextAfter === null) {
-        return arenas;
-      }
-      query = `?after=${page.nextAfter}`;
-    }
+  listArenas(): Promise<ArenaSummary[]> {
+    return listAllItems(this.endpoint, "/v1/arenas", "arenas");
   }
 
   getArena(arenaId: number): Promise<ArenaDetails> {
@@ -280,6 +268,17 @@ export class Api {
     await requestChange(this.endpoint, "DELETE", path);
   }
 
+  /** The latest name of everyone who ever joined, by participant id. */
+  async getParticipantNames(arenaId: number): Promise<Map<number, string>> {
+    const path = `/v1/arenas/${arenaId}/participants`;
+    const entries = await listAllItems<{ id: number; name: string }>(
+      this.endpoint,
+      path,
+      "participants",
+    );
+    return new Map(entries.map(({ id, name }) => [id, name]));
+  }
+
   getRoster(arenaId: number): Promise<Roster> {
     return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}/roster`);
   }
@@ -303,6 +302,24 @@ export class Api {
 /** The URL path of an experiment, or of its arena if `experimentId` is undefined. */
 export function getSourcePath(arenaId: number, experimentId?: number): string {
   return `/v1/arenas/${arenaId}${experimentId === undefined ? "" : `/experiments/${experimentId}`}`;
+}
+
+/** Concatenates the array `key` of all pages of `path`. */
+async function listAllItems<Item>(
+  endpoint: Endpoint,
+  path: string,
+  key: "arenas" | "participants",
+): Promise<Item[]> {
+  type Page = Record<typeof key, Item[]> & { nextAfter: number | null };
+  const items: Item[] = [];
+  for (let query = ""; ;) {
+    const page = await requestJson<Page>(endpoint, "GET", path + query);
+    items.push(...page[key]);
+    if (page.nextAfter === null) {
+      return items;
+    }
+    query = `?after=${page.nextAfter}`;
+  }
 }
 
 function parseLastLine(lines: Uint8Array): ImportLine {

@@ -27,7 +27,7 @@ export const MEASUREMENT_FIELDS = Object.keys(NUMERIC_COLUMNS) as (keyof typeof 
  * no replay, so it cannot call the C++ core, which loads asynchronously.
  */
 export function formatCsv(rows: Partial<Measurement>[]): string {
-  const header = [...Object.values(NUMERIC_COLUMNS), "body_name", "experiment"];
+  const header = [...Object.values(NUMERIC_COLUMNS), "body_name", "experiment", "owner_name"];
   const text = [header, ...rows.map(formatCells)].map((cells) => `${cells.join()}\r\n`).join("");
   return /\P{ASCII}/u.test(text) ? `\uFEFF${text}` : text;
 }
@@ -38,7 +38,7 @@ function formatCells(row: Partial<Measurement>): string[] {
   const numbers = MEASUREMENT_FIELDS.map((field) =>
     values[field] === undefined ? "" : formatNumber(Number(values[field])),
   );
-  return [...numbers, formatText(row.bodyName), formatText(row.experimentName)];
+  return [...numbers, ...[row.bodyName, row.experimentName, row.ownerName].map(formatText)];
 }
 
 /** Uses the exponent notation of the C++ library fmt. */

@@ -102,6 +102,7 @@ async function requestIdentity(link: Link, options: JoinOptions, deadline: numbe
 
 function isInconclusive(outcome: CommandOutcome): boolean {
   return outcome.status === "refused"
-    ? outcome.code === "suspended" || isRetryable(new TickarenaError(outcome.code, ""))
+    ? ["suspended", "tick_closed"].includes(outcome.code) ||
+        isRetryable(new TickarenaError(outcome.code, ""))
     : outcome.status === "saved" || outcome.status === "unresolved";
 }

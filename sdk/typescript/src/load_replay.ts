@@ -1,5 +1,5 @@
 import { Api, type ArenaDetails, type Experiment, getSourcePath } from "./api.js";
-import { parseLink, requireArenaId, retryTransfer, sendRequest } from "./http.js";
+import { parseLink, readTokenClaims, requireArenaId, retryTransfer, sendRequest } from "./http.js";
 import { Replay } from "./replay.js";
 import { TickarenaError } from "./types.js";
 import { WasmInstance } from "./wasm.js";
@@ -64,7 +64,10 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
       throw new TickarenaError("unavailable", message);
     }
   }
-  return new Replay(wasm, handle, firstTick, loadedTick, experiment);
+  const names = ["teacher", "admin"].includes(readTokenClaims(endpoint.token).role)
+    ? await retryTransfer(() => api.getParticipantNames(arenaId))
+    : new Map<number, string>();
+  return new Replay(wasm, handle, firstTick, loadedTick, names, experiment);
 }
 
 /** `verifiedTick` trails the ticks that clients have seen. After the timeout it may still do so. */

@@ -133,6 +133,23 @@ Result<ExperimentSource::VerificationResult> ExperimentSource::wait_for_verifica
   }
 }
 
+Result<std::map<uint32_t, std::string>> ExperimentSource::fetch_participant_names() const {
+  std::map<uint32_t, std::string> names;
+  if (!client_) {
+    return names;
+  }
+  const Result<Json> participants = list_all_items(
+      *client_, fmt::format("/v1/arenas/{}/participants", header_.arena_id()), "participants");
+  if (!participants && participants.error().code == ErrorCode::kPermissionDenied) {
+    return names;
+  }
+  TICKARENA_RETURN_IF_ERROR(participants);
+  for (const Json& participant : *participants) {
+    names.emplace(participant.at("id"), participant.at("name"));
+  }
+  return names;
+}
+
 Result<void> ExperimentSource::read_pages(Tick first_tick, Tick last_tick,
                                           const HistoryConsumer& consumer) const {
   const ProgressLine progress;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -47,6 +48,9 @@ class ExperimentSource {
   /// Returns the header once a running arena has verified all that it acknowledged before open(),
   /// or after a timeout. An import keeps only the verified ticks of an exported file.
   [[nodiscard]] Result<VerificationResult> wait_for_verification() const;
+
+  /// By participant id. Empty for a file, and for a token without the teacher role.
+  [[nodiscard]] Result<std::map<uint32_t, std::string>> fetch_participant_names() const;
 
   /// Empty for a file.
   [[nodiscard]] const std::string& get_api_path() const { return api_path_; }

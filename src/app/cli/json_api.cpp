@@ -18,18 +18,22 @@ Result<Json> request_json(ApiClient& client, std::string method, std::string tar
   return parsed;
 }
 
-Result<Json> list_all_arenas(ApiClient& client) {
-  Json arenas = Json::array();
+Result<Json> list_all_items(ApiClient& client, const std::string& path, const std::string& key) {
+  Json items = Json::array();
   std::string query;
   while (true) {
-    const auto page = request_json(client, "GET", "/v1/arenas" + query);
+    const auto page = request_json(client, "GET", path + query);
     TICKARENA_RETURN_IF_ERROR(page);
-    arenas.insert(arenas.end(), page->at("arenas").begin(), page->at("arenas").end());
+    items.insert(items.end(), page->at(key).begin(), page->at(key).end());
     if (page->at("next_after").is_null()) {
-      return arenas;
+      return items;
     }
     query = "?after=" + page->at("next_after").dump();
   }
+}
+
+Result<Json> list_all_arenas(ApiClient& client) {
+  return list_all_items(client, "/v1/arenas", "arenas");
 }
 
 }  // namespace tickarena::cli

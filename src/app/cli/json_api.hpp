@@ -18,6 +18,9 @@ inline constexpr Duration kRequestTimeout = 600s;
 Result<Json> request_json(ApiClient& client, std::string method, std::string target,
                           const Json& body = nullptr);
 
+/// Concatenates the array `key` of all pages of `path`.
+Result<Json> list_all_items(ApiClient& client, const std::string& path, const std::string& key);
+
 /// Returns all arenas that the client's token may list, as an array.
 Result<Json> list_all_arenas(ApiClient& client);
 

@@ -116,10 +116,14 @@ void BoundClient::add_failure(const Error& error) {
 }
 
 void BoundClient::on_view_update(const client::ViewUpdate& update) {
+  const view::View& view = *get_view_session().get_view();
+  step_counter_.add_update(update, view.get_properties().is_paused, view.has_decoded_motion());
   add_event("tick",
-            fmt::format(R"(,"tick":{},"stateHash":"{:016x}","viewHash":"{:016x}","isSnapshot":{})",
+            fmt::format(R"(,"tick":{},"stateHash":"{:016x}","viewHash":"{:016x}","isSnapshot":{},)"
+                        R"("generation":{},"stepCount":{})",
                         update.header.tick, update.header.state_hash, update.header.view_hash,
-                        update.snapshot_reason.has_value()));
+                        update.snapshot_reason.has_value(), update.generation,
+                        step_counter_.get_step_count()));
 }
 
 void BoundClient::on_view_status(client::ViewStatus /*status*/) {

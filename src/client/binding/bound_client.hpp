@@ -6,6 +6,7 @@
 
 #include "client/binding/handle.hpp"
 #include "client/core/arena_client.hpp"
+#include "client/core/step_counter.hpp"
 
 namespace tickarena::binding {
 
@@ -64,6 +65,7 @@ class BoundClient final : public Handle, private client::ArenaObserver {
   uint64_t last_host_id_ = 0;
   std::map<client::CommandId, uint64_t> host_ids_;
   BodyId rover_id_;
+  client::StepCounter step_counter_;
   std::array<EventSocket, client::kPathCount> sockets_{{{*this, 0}, {*this, 1}}};
   client::ArenaClient core_;
 };

@@ -120,8 +120,9 @@ Result<void> View::apply_frame(ByteView frame) {
   TICKARENA_RETURN_IF_ERROR(read_frame_commands(reader));
 
   RangeDecoder decoder(reader.get_remaining());
-  if (!code_structure(state, decoder, decoder, {}) ||
-      (decoder.code_bit(state.model.has_motion, false) && !decode_motion(state, decoder))) {
+  const bool has_structure = code_structure(state, decoder, decoder, {});
+  state.has_decoded_motion = has_structure && decoder.code_bit(state.model.has_motion, false);
+  if (!has_structure || (state.has_decoded_motion && !decode_motion(state, decoder))) {
     return make_error(ErrorCode::kCorruptData, "frame tick={} holds an invalid value",
                       header->tick);
   }

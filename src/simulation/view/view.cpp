@@ -123,6 +123,10 @@ void View::visit_bodies(const std::function<void(const Body&, const Pose&)>& vis
   }
 }
 
+bool View::has_decoded_motion() const {
+  return state_->has_decoded_motion;
+}
+
 uint64_t View::get_structure_revision() const {
   return state_->structure_revision;
 }

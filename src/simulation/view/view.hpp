@@ -96,6 +96,9 @@ class View {
   void visit_bodies(const std::function<void(const Body&, const Pose&)>& visitor) const;
   /// Increases whenever this object gains or loses a body or joint. Not part of the shared state.
   [[nodiscard]] uint64_t get_structure_revision() const;
+  /// Returns true if the frame of the last apply_frame() had awake bodies. Not part of the shared
+  /// state.
+  [[nodiscard]] bool has_decoded_motion() const;
 
  private:
   std::unique_ptr<ViewState> state_;

@@ -55,6 +55,8 @@ struct ViewState {
   /// The sum of the hashes of all body records and joints.
   uint64_t object_hash = 0;
   uint64_t structure_revision = 0;
+  /// Decoder only.
+  bool has_decoded_motion = false;
   /// Encoder only, for prefetching: resting bodies that the last frame's poses listed.
   struct ListedBody {
     BodyId id;

@@ -27,6 +27,7 @@ const QUERY_METHODS: (keyof Arena)[] = [
   "measureRange",
   "on",
   "waitForReading",
+  "waitForSteps",
   "waitForTick",
 ];
 

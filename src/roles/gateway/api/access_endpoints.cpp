@@ -128,6 +128,22 @@ Result<void> AccessEndpoints::revoke_link(const CallPointer& call) {
   return {};
 }
 
+Result<void> AccessEndpoints::list_participants(const CallPointer& call) {
+  const Result<uint64_t> after = api::parse_query_integer(call->request, "after", 0, UINT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(after);
+  pb::ArenaRequest request;
+  request.mutable_participant_names()->set_arena_id(call->arena_id.value);
+  request.mutable_participant_names()->set_after_participant_id(*after);
+  requester_.send_request(get_partition_id(call->arena_id), std::move(request),
+                          [call, after_id = *after](const Result<pb::ArenaResponse>& response) {
+                            call->respond(response.map([&](const pb::ArenaResponse& listed) {
+                              return api::make_participants_response(listed.participant_names(),
+                                                                     after_id);
+                            }));
+                          });
+  return {};
+}
+
 Result<void> AccessEndpoints::inspect_roster(const CallPointer& call) {
   pb::ArenaRequest request;
   request.set_roster_arena_id(call->arena_id.value);

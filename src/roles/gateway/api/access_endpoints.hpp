@@ -26,6 +26,7 @@ class AccessEndpoints {
   Result<void> list_links(const CallPointer& call);
   Result<void> revoke_link(const CallPointer& call);
   Result<void> inspect_roster(const CallPointer& call);
+  Result<void> list_participants(const CallPointer& call);
   Result<void> remove_student(const CallPointer& call);
   Result<void> clear_offline_students(const CallPointer& call);
   Result<void> submit_action(const CallPointer& call);

@@ -235,6 +235,15 @@ HttpResponse make_link_list_response(const pb::ShareLinkList& list,
   return make_json_response(200, {{"links", links}});
 }
 
+HttpResponse make_participants_response(const pb::ParticipantNames& page, uint64_t after_id) {
+  Json participants = Json::array();
+  for (const std::string& name : page.names()) {
+    participants.push_back({{"id", ++after_id}, {"name", name}});
+  }
+  return make_json_response(200, {{"participants", participants},
+                                  {"next_after", page.has_more() ? Json(after_id) : Json()}});
+}
+
 HttpResponse make_roster_response(const pb::Roster& roster) {
   return make_json_response(
       200, {{"participants", format_array(roster.participants(), format_roster_entry)},

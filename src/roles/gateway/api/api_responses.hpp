@@ -37,6 +37,8 @@ struct JoinResult {
 [[nodiscard]] HttpResponse make_link_list_response(const pb::ShareLinkList& list,
                                                    std::chrono::sys_seconds wall_time);
 [[nodiscard]] HttpResponse make_roster_response(const pb::Roster& roster);
+[[nodiscard]] HttpResponse make_participants_response(const pb::ParticipantNames& page,
+                                                      uint64_t after_id);
 /// `status` is absent if the world's result is not known.
 [[nodiscard]] Result<HttpResponse> make_action_response(const pb::SavedAction& action,
                                                         std::optional<world::CommandStatus> status);

@@ -50,6 +50,8 @@ std::span<const ApiRoute> get_api_routes() {
        call_member<&AccessEndpoints::inspect_roster>},
       {"POST", "/v1/arenas/{id}/roster/clear", kTeacher, kArena,
        call_member<&AccessEndpoints::clear_offline_students>, kNone, kRosterBodyBytesMax},
+      {"GET", "/v1/arenas/{id}/participants", kTeacher, kArena,
+       call_member<&AccessEndpoints::list_participants>},
       {"DELETE", "/v1/arenas/{id}/participants/{participant_id}", kTeacher, kArena,
        call_member<&AccessEndpoints::remove_student>},
       {"POST", "/v1/arenas/{id}/actions", kTeacher, kArena,

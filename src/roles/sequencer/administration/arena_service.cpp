@@ -69,6 +69,8 @@ ArenaId get_arena_id(const pb::ArenaRequest& request) {
       return {request.change_access().arena_id()};
     case pb::ArenaRequest::kLinksArenaId:
       return {request.links_arena_id()};
+    case pb::ArenaRequest::kParticipantNames:
+      return {request.participant_names().arena_id()};
     case pb::ArenaRequest::kRosterArenaId:
       return {request.roster_arena_id()};
     case pb::ArenaRequest::kOfflineStudents:
@@ -182,7 +184,8 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
   const bool is_large = message.has_history() || message.has_data() || message.has_list() ||
                         message.has_experiment_list() || message.has_roster() ||
                         message.has_link_list() || message.has_offline_students() ||
-                        message.has_entry_list() || message.has_report();
+                        message.has_entry_list() || message.has_report() ||
+                        message.has_participant_names();
   network_->send(gateway_id_, channel_, message, is_large ? Lane::kBulk : Lane::kLive);
 }
 
@@ -378,6 +381,8 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
                        .map([&] { return inspect_arena(*arena); }));
   } else if (request.has_roster_arena_id()) {
     roster_service_.request_roster(arena_id, responder);
+  } else if (request.has_participant_names()) {
+    responder.send(list_participant_names(*arena, request.participant_names()));
   } else if (request.has_offline_students()) {
     roster_service_.request_offline_students(request.offline_students(), responder);
   } else if (request.has_links_arena_id()) {

@@ -199,4 +199,17 @@ Result<pb::ArenaResponse> RosterService::build_roster(const pb::Presence& presen
   return response;
 }
 
+pb::ArenaResponse list_participant_names(const pb::ArenaRecord& arena,
+                                         const pb::ParticipantNamesRequest& request) {
+  constexpr int kPageSize = 2000;
+  pb::ArenaResponse response;
+  pb::ParticipantNames& page = *response.mutable_participant_names();
+  int64_t index = request.after_participant_id();
+  for (; index < arena.participants_size() && page.names_size() < kPageSize; ++index) {
+    page.add_names(arena.participants(static_cast<int>(index)).name());
+  }
+  page.set_has_more(index < arena.participants_size());
+  return response;
+}
+
 }  // namespace tickarena

@@ -9,6 +9,10 @@
 
 namespace tickarena {
 
+/// Unlike a roster, this includes the students who were cleared.
+[[nodiscard]] pb::ArenaResponse list_participant_names(const pb::ArenaRecord& arena,
+                                                       const pb::ParticipantNamesRequest& request);
+
 /// Answers requests for an arena's roster. Only routers know who is watching, so each request asks
 /// the routers that watch the arena; nothing is reported while nobody asks.
 class RosterService {
