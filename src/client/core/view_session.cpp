@@ -449,7 +449,11 @@ Instant ViewSession::poll_progress(Instant now) {
   const std::vector<std::string>& urls = path.get_options().urls;
   const size_t other_url_count =
       may_be_cut_off() ? urls.size() - std::ranges::count(urls, get_url()) : 0;
-  if (other_url_count == 0 || !is_connected() || now < link_slow_until_) {
+  // On a link with a long round trip, no router gives a live view. Each is tried once.
+  const bool is_limited_by_link = reported_status_ == ViewStatus::kStale &&
+                                  abandoned_count_ >= other_url_count &&
+                                  now < get_live_until() + get_round_trip_time();
+  if (other_url_count == 0 || !is_connected() || now < link_slow_until_ || is_limited_by_link) {
     progress_deadline_ = kNever;
   } else if (progress_deadline_ == kNever) {
     // The timeout grows only once the other routers were tried too, since any of them may work.

@@ -361,6 +361,35 @@ TEST_F(ViewSessionTest, ViewThatIsNotLiveRequestsAJoinAndUsesTheOnlyNewRouter) {
   EXPECT_THAT(connected_urls, ElementsAre("a", "c"));
 }
 
+TEST_F(ViewSessionTest, ViewOnALongRoundTripTriesEachRouterOnce) {
+  constexpr Duration kRoundTripTime = 650ms;
+  view.set_credentials("token", {"a", "b"});
+  drop_connection();
+  connected_urls.clear();
+  uint64_t probe_id = 0;
+  Instant answer_at = kNever;
+  for (const Instant end = now + 5min; now < end; advance_time(10ms)) {
+    if (is_connecting) {
+      accept_connection();
+    }
+    if (!view.is_connected()) {
+      continue;
+    }
+    const uint64_t last_probe_id = get_sent_messages<Probe>(decode_router_request).back().probe_id;
+    if (std::exchange(probe_id, last_probe_id) != last_probe_id) {
+      answer_at = now + kRoundTripTime;
+    }
+    const Instant sent_at = get_router_time() - kRoundTripTime / 2;
+    if (now >= answer_at) {
+      answer_at = kNever;
+      deliver_message(ProbeAnswer{probe_id, sent_at});
+    }
+    deliver_message(Snapshot{SnapshotReason::kJoin, sent_at, arena.snapshots[10]});
+  }
+  EXPECT_EQ(view.get_status(now), ViewStatus::kStale);
+  EXPECT_EQ(connected_urls.size(), 2);
+}
+
 TEST_F(ViewSessionTest, RepeatedJoinsDoNotRestartTheRoundOfRouters) {
   for (int index = 0; index < 4; ++index) {
     view.set_credentials("token", {"a", "b", "c", "d"});
