@@ -641,7 +641,7 @@ function filterClientMessages(proxy, isForwarded) {
   };
 }
 
-const [SUBMIT_COMMAND_TYPE, REFUSAL_TYPE, SUSPENDED_CODE] = [0x11, 0x14, 14];
+const [EXPIRING_COMMAND_TYPE, REFUSAL_TYPE, SUSPENDED_CODE] = [0x11, 0x14, 14];
 
 testPrograms(
   "a join repeats a claim that a suspended arena refused",
@@ -652,7 +652,7 @@ testPrograms(
   async (t, links, run) => {
     const proxy = await startFaultProxy(t, links.student);
     filterClientMessages(proxy, ([type, sequence], client) => {
-      const isFirstClaim = type === SUBMIT_COMMAND_TYPE && sequence === 1;
+      const isFirstClaim = type === EXPIRING_COMMAND_TYPE && sequence === 1;
       if (isFirstClaim) {
         client.send(Buffer.of(REFUSAL_TYPE, sequence, SUSPENDED_CODE));
       }
@@ -697,7 +697,7 @@ asyncio.run(main())`,
   },
   async (t, links, run) => {
     const proxy = await startFaultProxy(t, links.student);
-    filterClientMessages(proxy, ([type]) => type !== SUBMIT_COMMAND_TYPE);
+    filterClientMessages(proxy, ([type]) => type !== EXPIRING_COMMAND_TYPE);
     assert.deepEqual(await run(proxy.link), ["closed", 0]);
   },
 );

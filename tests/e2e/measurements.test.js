@@ -37,7 +37,7 @@ test("a pause does not change the measured gravity, and both CSV writers agree",
   const path = join(cluster.directory, "fall.csv");
   await cluster.runCommand("experiment", "csv", `${links.id}:${id}`, path);
   assert.equal(await readFile(path, "utf8"), formatCsv(rows));
-  assert.ok(formatCsv(rows).endsWith(`,6,0,0,"'=Bäll,1","Fall"\r\n`));
+  assert.ok(formatCsv(rows).endsWith(`,6,0,0,"'=Bäll,1","Fall",""\r\n`));
 });
 
 test("a student returns a rover, moves a motor, and can be limited to driving", async (t) => {

@@ -134,5 +134,5 @@ print(replay.get_scene_body_ids())`;
   const { stdout } = await runPython(["-c", source, link, path]);
   assert.equal(stdout, "[None, True] None\nrange(8, 11)\n");
   assert.equal(await readFile(path, "utf8"), formatCsv(rows));
-  assert.match(formatCsv(rows), /,0,,"","Fork"\r\n.*,0,1,"","Fork"\r\n$/);
+  assert.match(formatCsv(rows), /,0,,"","Fork",""\r\n.*,0,1,"","Fork",""\r\n$/);
 });

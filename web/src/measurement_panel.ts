@@ -154,7 +154,12 @@ export class MeasurementPanel implements GestureHandler {
   beginGesture(point: Vector): boolean {
     const hit = this.replay.castRay(point, 0, 0);
     if (hit && this.replay.getBody(hit.bodyId)?.kind !== "static") {
-      const name = this.replay.getBodyName(hit.bodyId);
+      const ownerName = this.replay.participantNames.get(
+        this.replay.getBody(hit.bodyId)?.ownerId ?? 0,
+      );
+      const name = ownerName
+        ? `${ownerName} (body ${hit.bodyId})`
+        : this.replay.getBodyName(hit.bodyId);
       this.selections.set(hit.bodyId, { bodyId: hit.bodyId, tick: this.replay.tick, name });
       this.selectBodies([...this.bodyIds.filter((id) => id !== hit.bodyId), hit.bodyId]);
     }

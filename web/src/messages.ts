@@ -30,7 +30,7 @@ const FAILURE_TEXTS: Record<FailureCode, string> = {
   out_of_bounds: "That point is outside the arena.",
   participant_blocked: "The teacher has removed you from this arena.",
   not_paused: "Pause the world first.",
-  too_frequent: "Wait a second before resetting again.",
+  too_frequent: "Wait a second before you do that again.",
 };
 
 /** The servers' messages about these fields of a request, which a user fills in through a form. */
@@ -70,6 +70,8 @@ export function reportOutcome(command: Promise<CommandOutcome>): void {
       showToast(ERROR_TEXTS[outcome.code] ?? outcome.message);
     } else if (outcome.status === "failed") {
       showToast(FAILURE_TEXTS[outcome.code]);
+    } else if (outcome.status === "unresolved" && outcome.code) {
+      showToast("The arena was restored, so your last action may not have happened.");
     }
   });
 }

@@ -1,5 +1,6 @@
 import { type Arena, type Body, type JointKind, type Vector } from "tickarena";
 import type { GestureHandler } from "./camera_controls";
+import { setMenuAction } from "./controls";
 import { addShortcutListener, getElement, setText, showToast } from "./dom";
 import {
   getDistance,
@@ -51,8 +52,7 @@ export class PointerTools implements GestureHandler {
       addShortcutListener(({ code }) => code === `Digit${index + 1}` && selectTool());
     });
     addShortcutListener(({ key }) => key === "Escape" && this.clearSelection());
-    const jointKindSelect = getElement("joint-kind");
-    jointKindSelect.onchange = () => jointKindSelect.blur();
+    setMenuAction(getElement("joint-kind"), () => undefined);
     this.selectTool(this.tool);
     arena.on("tick", () => {
       if (this.tool === "link" && this.selection && !arena.getBody(this.selection.bodyId)) {
@@ -179,8 +179,9 @@ export class PointerTools implements GestureHandler {
       }
       const [start, end] = [toWorldPoint(first, anchorA), toWorldPoint(second, anchorB)];
       // A rod ends at the centers of its bodies, which must stay removable.
-      const isVisible = !body || getDistance(start, end) < radius;
-      return isVisible && getSegmentDistance(point, start, end) < radius;
+      const isAtEnd = [start, end].some((anchor) => getDistance(point, anchor) < radius);
+      const isSelectable = !body || !isAtEnd || getDistance(start, end) < radius;
+      return isSelectable && getSegmentDistance(point, start, end) < radius;
     });
     if (joint) {
       reportOutcome(this.arena.removeJoint(joint.id));

@@ -40,7 +40,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "get_body_name": (c_size_t, [c_uint32, c_double]),
     "get_scene_bodies": (c_size_t, [c_uint32]),
     "format_csv_header": (c_size_t, []),
-    "format_csv_row": (c_size_t, [c_char_p, c_size_t] * 3),
+    "format_csv_row": (c_size_t, [c_char_p, c_size_t] * 4),
     "measure_body": (c_size_t, [c_uint32, c_double]),
     "receive_ciphertext": (c_size_t, [c_char_p, c_size_t]),
     "take_plaintext": (c_size_t, []),

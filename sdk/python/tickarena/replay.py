@@ -36,6 +36,7 @@ _MEASUREMENT_FIELDS = (
     "owner_id",
     "is_paused",
 )
+_OWNER_ID_INDEX = _MEASUREMENT_FIELDS.index("owner_id")
 
 
 class Replay(WorldView):
@@ -45,10 +46,14 @@ class Replay(WorldView):
     that step raise a TickarenaError that names its tick.
     """
 
-    def __init__(self, core: Core, experiment: Experiment | None) -> None:
+    def __init__(
+        self, core: Core, experiment: Experiment | None, participant_names: dict[int, str]
+    ) -> None:
         self._core = core
         #: None in the replay of an arena.
         self.experiment = experiment
+        #: By `owner_id`. Empty without the teacher role, and for an imported file.
+        self.participant_names = participant_names
         #: `first_tick` is that of the starting state, one before an experiment's first tick.
         self.first_tick, self.last_tick = map(int, core.call_for_numbers("get_tick_range"))
         #: The tick that the queries show.
@@ -126,6 +131,7 @@ class Replay(WorldView):
         return Measurement(
             **fields,
             body_name=self._read_body_name(_MEASUREMENT_CURSOR, body_id),
+            owner_name=self.participant_names.get(int(values[_OWNER_ID_INDEX]), ""),
             experiment_name=self.experiment.name if self.experiment else "",
         )
 
@@ -184,7 +190,7 @@ def load_replay(link: str, experiment: int | str | None = None, from_tick: int =
         if loaded_tick == previous_tick:
             message = f"the history ends at tick={loaded_tick}, expected last_tick={last_tick}"
             raise TickarenaError("unavailable", message)
-    return Replay(core, saved)
+    return Replay(core, saved, _fetch_participant_names(api, arena_id))
 
 
 def write_csv(output_file: str | PathLike[str], rows: Iterable[Measurement]) -> None:
@@ -194,12 +200,22 @@ def write_csv(output_file: str | PathLike[str], rows: Iterable[Measurement]) -> 
     for row in rows:
         fields = (getattr(row, name) for name in _MEASUREMENT_FIELDS)
         values = array("d", [math.nan if field is None else field for field in fields]).tobytes()
-        body_name, experiment_name = row.body_name.encode(), row.experiment_name.encode()
-        names = body_name, len(body_name), experiment_name, len(experiment_name)
+        names: list[bytes | int] = []
+        for name in row.body_name, row.experiment_name, row.owner_name:
+            names += name.encode(), len(name.encode())
         content += core.call_for_bytes("format_csv_row", values, len(values), *names)
     with open(output_file, "wb") as stream:
         # The byte order mark makes spreadsheets read UTF-8.
         stream.write(content if content.isascii() else codecs.BOM_UTF8 + content)
+
+
+def _fetch_participant_names(api: Api, arena_id: int) -> dict[int, str]:
+    try:
+        return retry_transfer(lambda: api.get_participant_names(arena_id))
+    except TickarenaError as error:
+        if error.code != "permission_denied":
+            raise
+        return {}
 
 
 def _wait_for_verification(api: Api, arena_id: int) -> ArenaDetails:

@@ -28,6 +28,8 @@ class TickInfo(NamedTuple):
     tick: int
     state_hash: str
     view_hash: str
+    #: Increases at a restore or forced recovery, after which `tick` may repeat earlier numbers.
+    generation: int = 0
 
 
 class ArenaProperties(NamedTuple):
@@ -132,6 +134,8 @@ class Measurement(NamedTuple):
     is_paused: bool | None
     body_name: str
     experiment_name: str
+    #: See Replay.participant_names.
+    owner_name: str = ""
 
     @property
     def speed(self) -> float:

@@ -12,6 +12,7 @@ import {
 } from "./http.js";
 import type * as types from "./types.js";
 import { type CommandOutcome, TickarenaError, TICKS_PER_SECOND } from "./types.js";
+import { checkEventName, checkNumber, waitForSteps } from "./waits.js";
 import type { WasmInstance } from "./wasm.js";
 import { WorldView } from "./world_view.js";
 
@@ -77,7 +78,14 @@ export class Arena extends WorldView {
   private isRejoining = false;
   /** Consecutive joins that refused the token while no router answered. */
   private tokenRejectionCount = 0;
-  private newestTick: types.TickInfo = { tick: 0, stateHash: "", viewHash: "", isSnapshot: true };
+  private newestTick: types.TickInfo = {
+    tick: 0,
+    stateHash: "",
+    viewHash: "",
+    isSnapshot: true,
+    generation: 0,
+  };
+  private newestStepCount = 0;
   private tickReceivedAt = Infinity;
   private tickWaiters: TickWaiter[] = [];
   private participant = 0;
@@ -122,6 +130,11 @@ export class Arena extends WorldView {
     return this.newestTick;
   }
 
+  /** The ticks since the join in which the world stepped: simulated time, which a pause stops. */
+  get stepCount(): number {
+    return this.newestStepCount;
+  }
+
   /** The `ownerId` of this participant's bodies; 0 for a spectator. */
   get participantId(): number {
     return this.participant;
@@ -134,6 +147,7 @@ export class Arena extends WorldView {
 
   /** Returns a function that removes `listener`. */
   on<Name extends keyof ArenaEvents>(name: Name, listener: (value: ArenaEvents[Name]) => void) {
+    checkEventName(name);
     this.listeners[name].add(listener);
     return () => void this.listeners[name].delete(listener);
   }
@@ -143,6 +157,7 @@ export class Arena extends WorldView {
    * Ticks are never queued for the caller, so a slow control loop reads the newest state.
    */
   waitForTick(tickCount = 1): Promise<types.TickInfo> {
+    checkNumber("tickCount", tickCount);
     const targetTick = this.newestTick.viewHash ? this.newestTick.tick + tickCount : 0;
     const elapsedMs = performance.now() - this.tickReceivedAt;
     const dueTickCount = Math.floor((elapsedMs * TICKS_PER_SECOND) / 1000);
@@ -154,6 +169,11 @@ export class Arena extends WorldView {
         this.tickWaiters.push({ targetTick, catchUpTick, resolve, reject });
       }
     });
+  }
+
+  /** As waitForTick(), but in simulated time, like `durationTicks`: a pause does not count. */
+  waitForSteps(stepCount = 1): Promise<types.TickInfo> {
+    return waitForSteps(this, stepCount);
   }
 
   /** @internal Resolves once `participantId` is known, and rejects if the client has closed. */
@@ -182,6 +202,8 @@ export class Arena extends WorldView {
 
   /** The distance from the rover's center to the next body at `angle` from its heading. */
   measureRange(angle = 0, rangeMax = 100): number {
+    checkNumber("angle", angle);
+    checkNumber("rangeMax", rangeMax);
     const rover = this.getRover();
     const hit = rover && this.castRay(rover, rover.angle + angle, rangeMax, rover.id);
     return hit?.distance ?? rangeMax;
@@ -332,11 +354,12 @@ export class Arena extends WorldView {
   private handleEvent(event: CoreEvent): void {
     switch (event.type) {
       case "tick": {
-        const { tick, stateHash, viewHash, isSnapshot } = event;
+        const { tick, stateHash, viewHash, isSnapshot, generation } = event;
         // A snapshot that rewinds the view counts as one further tick.
         const rewoundTickCount = tick < this.newestTick.tick ? this.newestTick.tick - tick + 1 : 0;
         this.tickWaiters.forEach((waiter) => (waiter.targetTick -= rewoundTickCount));
-        this.newestTick = { tick, stateHash, viewHash, isSnapshot };
+        this.newestTick = { tick, stateHash, viewHash, isSnapshot, generation };
+        this.newestStepCount = event.stepCount;
         this.tickReceivedAt = performance.now();
         this.tokenRejectionCount = 0;
         this.resolveTickWaiters();

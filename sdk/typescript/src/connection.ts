@@ -6,7 +6,7 @@ import type { WasmInstance } from "./wasm.js";
 
 /** The events of src/client/binding/binding.hpp that concern the application. */
 export type CoreEvent =
-  | ({ type: "tick" } & TickInfo)
+  | ({ type: "tick"; stepCount: number } & TickInfo)
   | { type: "status" }
   | { type: "rejoin" }
   | { type: "participant"; participantId: number }

@@ -23,6 +23,8 @@ export interface Measurement {
   bodyName: string;
   /** 0 for a body of the scene. */
   ownerId: number;
+  /** See Replay.participantNames. */
+  ownerName: string;
   /** 0 unless the body is dynamic. */
   mass: number;
   x: number;
@@ -66,6 +68,8 @@ export class Replay extends WorldView {
     /** The tick of the starting state, which precedes the first tick of an experiment. */
     readonly firstTick: number,
     readonly lastTick: number,
+    /** By `ownerId`. Empty without the teacher role, and for an imported file. */
+    readonly participantNames: ReadonlyMap<number, string>,
     /** Undefined in the replay of an arena. */
     readonly experiment?: Experiment,
   ) {
@@ -168,6 +172,7 @@ export class Replay extends WorldView {
       ...values,
       isPaused: Number.isNaN(values.isPaused) ? undefined : values.isPaused !== 0,
       bodyName: this.wasm.callForText("get_body_name", this.handle, Cursor.measurement, bodyId),
+      ownerName: this.participantNames.get(values.ownerId) ?? "",
       experimentName: this.experiment?.name ?? "",
     };
   }

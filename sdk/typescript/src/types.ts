@@ -24,6 +24,8 @@ export interface TickInfo {
   viewHash: string;
   /** True if the view was replaced, so that ticks may have been skipped. */
   isSnapshot: boolean;
+  /** Increases at a restore or forced recovery, after which `tick` may repeat earlier numbers. */
+  generation: number;
 }
 
 export interface ArenaProperties {

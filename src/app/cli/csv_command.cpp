@@ -39,6 +39,8 @@ Result<uint64_t> write_rows(const ExperimentSource& source, const CsvOptions& op
                             Tick first_tick, Tick last_tick, const ByteConsumer& append_bytes) {
   const std::set<uint32_t> body_ids(options.body_ids.begin(), options.body_ids.end());
   std::set<uint32_t> missing_body_ids = body_ids;
+  auto names = source.fetch_participant_names();
+  TICKARENA_RETURN_IF_ERROR(names);
   uint64_t row_count = 0;
   Result<void> write_result = append_bytes(Bytes(kByteOrderMark) + world::format_csv_header());
   Replayer replayer([&](const world::World& world) {
@@ -48,9 +50,10 @@ Result<uint64_t> write_rows(const ExperimentSource& source, const CsvOptions& op
     }
     for (const physics::BodyIndex index : select_bodies(world.get_engine(), body_ids)) {
       const BodyId body_id = world.get_engine().get_body_id(index);
+      const ParticipantId owner_id = world.get_ownership().body_owners.get_value(body_id);
       const std::string row =
           world::format_csv_row(world::measure_body(world, index), world.get_body_name(body_id),
-                                source.get_header().name());
+                                source.get_header().name(), (*names)[owner_id.value]);
       write_result = write_result.and_then([&] { return append_bytes(row); });
       missing_body_ids.erase(body_id.value);
       ++row_count;

@@ -84,9 +84,11 @@ size_t tickarena_format_csv_header(TickarenaHandle* handle) {
 
 size_t tickarena_format_csv_row(TickarenaHandle* handle, const char* values, size_t size,
                                 const char* body_name, size_t body_name_size,
-                                const char* experiment_name, size_t experiment_name_size) {
+                                const char* experiment_name, size_t experiment_name_size,
+                                const char* owner_name, size_t owner_name_size) {
   world::Measurement measurement{};
   std::memcpy(measurement.data(), values, std::min(size, sizeof(measurement)));
   return handle->output_text(world::format_csv_row(measurement, {body_name, body_name_size},
-                                                   {experiment_name, experiment_name_size}));
+                                                   {experiment_name, experiment_name_size},
+                                                   {owner_name, owner_name_size}));
 }

@@ -38,4 +38,5 @@ TICKARENA_EXPORT size_t tickarena_format_csv_header(TickarenaHandle* handle);
 TICKARENA_EXPORT size_t tickarena_format_csv_row(TickarenaHandle* handle, const char* values,
                                                  size_t size, const char* body_name,
                                                  size_t body_name_size, const char* experiment_name,
-                                                 size_t experiment_name_size);
+                                                 size_t experiment_name_size,
+                                                 const char* owner_name, size_t owner_name_size);

@@ -108,11 +108,11 @@ std::string format_csv_header() {
   for (const std::string_view column : kMeasurementColumns) {
     line.append(column).push_back(',');
   }
-  return line + "body_name,experiment\r\n";
+  return line + "body_name,experiment,owner_name\r\n";
 }
 
 std::string format_csv_row(const Measurement& measurement, std::string_view body_name,
-                           std::string_view experiment_name) {
+                           std::string_view experiment_name, std::string_view owner_name) {
   std::string line;
   for (const double value : measurement) {
     if (!std::isnan(value)) {
@@ -121,7 +121,8 @@ std::string format_csv_row(const Measurement& measurement, std::string_view body
     }
     line.push_back(',');
   }
-  return line + format_text_field(body_name) + ',' + format_text_field(experiment_name) + "\r\n";
+  return line + format_text_field(body_name) + ',' + format_text_field(experiment_name) + ',' +
+         format_text_field(owner_name) + "\r\n";
 }
 
 }  // namespace tickarena::world

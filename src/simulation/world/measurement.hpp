@@ -26,6 +26,7 @@ using Measurement = std::array<double, kMeasurementColumns.size()>;
 /// Both return one line with its CRLF. Each number is the shortest text that parses to its double.
 [[nodiscard]] std::string format_csv_header();
 [[nodiscard]] std::string format_csv_row(const Measurement& measurement, std::string_view body_name,
-                                         std::string_view experiment_name);
+                                         std::string_view experiment_name,
+                                         std::string_view owner_name);
 
 }  // namespace tickarena::world

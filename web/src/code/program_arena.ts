@@ -9,6 +9,7 @@ import {
   WorldView,
 } from "tickarena";
 import { copyCommandOptions } from "../../../sdk/typescript/src/command_options";
+import { checkEventName, checkNumber, waitForSteps } from "../../../sdk/typescript/src/waits";
 import {
   type ArenaFields,
   FORWARDED_METHODS,
@@ -69,6 +70,7 @@ interface SharedState {
 
 /** The SDK's Arena as a program sees it: queries read a copy of the view, and the page sends commands. */
 export class ProgramArena extends WorldView {
+  declare readonly stepCount: number;
   private isClosed = false;
   /** Of this client's last enableSensors(), unless it has disabled the sensors since. */
   private sensorParameters?: string;
@@ -134,6 +136,7 @@ export class ProgramArena extends WorldView {
   }
 
   on(name: string, callback: (value: unknown) => void): () => void {
+    checkEventName(name);
     const listener = { client: this, name, callback };
     if (!this.isClosed) {
       this.shared.listeners.add(listener);
@@ -157,6 +160,7 @@ export class ProgramArena extends WorldView {
   }
 
   waitForTick(tickCount = 1): Promise<TickInfo> {
+    checkNumber("tickCount", tickCount);
     let [previousTick, remainingCount] = [this.shared.view.fields.tickInfo.tick, tickCount];
     return new Promise((resolve, reject) => {
       const rejectWait = () => reject(new TickarenaError(CLOSURE.code, CLOSURE.message));
@@ -176,6 +180,10 @@ export class ProgramArena extends WorldView {
         }
       });
     });
+  }
+
+  waitForSteps(stepCount = 1): Promise<TickInfo> {
+    return waitForSteps(this, stepCount);
   }
 
   getRover() {
@@ -206,6 +214,8 @@ export class ProgramArena extends WorldView {
   }
 
   measureRange(angle = 0, rangeMax = 100): number {
+    checkNumber("angle", angle);
+    checkNumber("rangeMax", rangeMax);
     const rover = this.getRover();
     return (
       (rover && this.castRay(rover, rover.angle + angle, rangeMax, rover.id))?.distance ?? rangeMax

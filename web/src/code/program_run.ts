@@ -14,8 +14,8 @@ const BRAKE_NOTICE_DELAY_MS = 3000;
 
 function copyView(arena: Arena, sensorParameters?: string): ViewCopy {
   const liveUntil = Date.now() + arena.getLiveDurationMs();
-  const { id, name, role, participantId, participantName, status, tickInfo } = arena;
-  const fields = { id, name, role, participantId, participantName, status, tickInfo };
+  const { id, name, role, participantId, participantName, status, tickInfo, stepCount } = arena;
+  const fields = { id, name, role, participantId, participantName, status, tickInfo, stepCount };
   const [reading, queries] = [arena.getReading(), arena.copyQueries()];
   return { fields, copiedAt: Date.now(), liveUntil, reading, sensorParameters, queries };
 }

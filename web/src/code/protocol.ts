@@ -29,7 +29,7 @@ export type ForwardedMethod = (typeof FORWARDED_METHODS)[number];
 
 export type ArenaFields = Pick<
   Arena,
-  "id" | "name" | "role" | "participantId" | "participantName" | "status" | "tickInfo"
+  "id" | "name" | "role" | "participantId" | "participantName" | "status" | "tickInfo" | "stepCount"
 >;
 
 /** What a program can read of one tick. */

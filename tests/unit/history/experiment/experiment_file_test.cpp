@@ -228,7 +228,7 @@ TEST_F(ExperimentFile, CsvHasExactValuesAndKeepsAFormulaAsText) {
   header.set_name("=A1,\"教室\"");
   ASSERT_TRUE(write_csv({.first_tick = 20, .interval_ticks = 20}));
   const std::string text = read_text_file(csv_path, SIZE_MAX).value();
-  EXPECT_THAT(text, EndsWith(",\"'=A1,\"\"教室\"\"\"\r\n"));
+  EXPECT_THAT(text, EndsWith(",\"'=A1,\"\"教室\"\"\",\"\"\r\n"));
 
   std::istringstream lines(text.substr(text.find('\n') + 1));
   std::set<double> ticks;
