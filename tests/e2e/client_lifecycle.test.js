@@ -641,7 +641,7 @@ function filterClientMessages(proxy, isForwarded) {
   };
 }
 
-const [EXPIRING_COMMAND_TYPE, REFUSAL_TYPE, SUSPENDED_CODE] = [0x11, 0x14, 14];
+const [EXPIRING_COMMAND_TYPE, REFUSAL_TYPE, SUSPENDED_CODE] = [0x19, 0x14, 14];
 
 testPrograms(
   "a join repeats a claim that a suspended arena refused",
