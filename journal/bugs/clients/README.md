@@ -41,3 +41,6 @@ The client core and the SDKs.
 - [After a failed seek, a TypeScript replay named the wrong tick](bug-typescript-failed-seek.md)
 - [Open clients hung after a return from a restored cluster to its earlier disks](bug-view-after-return-to-earlier-disks.md)
 - [A wait for ticks blocked after a forced recovery](bug-wait-for-tick-after-rewind.md)
+- [Clients of protocol 1 took results from abandoned ticks](bug-protocol-1-cannot-rewind.md)
+- [A pause made a program skip a movement](bug-wait-counts-paused-ticks.md)
+- [A view on a long round trip changed router forever](bug-long-round-trip-reconnects.md)

@@ -29,3 +29,4 @@ Saves, exports, imports, forks and retention.
 - [After a clock correction, a save answered 201 and saved nothing](bug-save-after-clock-correction.md)
 - [A save or export reported the engine version from before its wait](bug-stale-engine-version-after-wait.md)
 - [A long transfer got no retry, and a join of an imported arena timed out](bug-transfer-retry-and-imported-join.md)
+- [Nothing said whose rovers an experiment shows](bug-replay-without-names.md)

@@ -44,3 +44,4 @@ Certificates, the proxy, alerts, drains and the command line.
 - [`wait` blocked midway through a rolling change to five controllers](bug-wait-between-added-controllers.md)
 - [`wait` succeeded on a cluster without simulators or routers](bug-wait-without-simulators.md)
 - [Two local clusters can reserve one port](bug-port-reservation-not-exclusive.md)
+- [Two routers shared a port, and a failed reload succeeded](bug-shared-port-and-silent-reload.md)

@@ -24,3 +24,5 @@ The web app and its code panel.
 - [A replay from before the retained history got 400](bug-lead-replay-before-first-tick.md)
 - [A login page confirmed a revocation](bug-login-page-confirms-request.md)
 - [The Push tool made light bodies oscillate](bug-push-oscillates.md)
+- [A lesson overwrote the previous lesson's program](bug-one-draft-per-name.md)
+- [The page stated what it did not know](bug-false-statements.md)
