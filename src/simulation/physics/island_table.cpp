@@ -22,15 +22,11 @@ IslandWork merge_work(IslandWork work, const IslandWork& other) {
 
 }  // namespace
 
-IslandTable::IslandTable() {
-  roots_.reserve(kBodyCountMax);
-}
-
 inline Island& IslandTable::list_island(uint16_t root) {
   Island& island = islands_[root];
-  if ((island.contacts.count | island.joints.count) == 0) {
-    roots_.push_back(root);
-  }
+  // A branch here would be mispredicted once per island.
+  roots_[root_count_] = root;
+  root_count_ += (island.contacts.count | island.joints.count) == 0 ? 1 : 0;
   return island;
 }
 
@@ -61,7 +57,7 @@ void IslandTable::find_islands(const State& state, const ContactGraph& graph,
                                std::span<const uint16_t> joint_indices, BodyPartition& partition) {
   const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
   const std::span<const ContactGraph::Contact> contacts = graph.get_contacts();
-  roots_.clear();
+  root_count_ = 0;
   for (const BodyIndex index : bodies) {
     partition.set_parent(index, index);
     islands_[index] = {};

@@ -59,8 +59,6 @@ struct Island {
 /// identified by its root, which is the index of one of its bodies.
 class IslandTable {
  public:
-  IslandTable();
-
   /// `joint_indices` has the awake joints in the order of their ids. `partition` is scratch memory.
   void find_islands(const State& state, const ContactGraph& graph,
                     std::span<const uint16_t> joint_indices, BodyPartition& partition);
@@ -79,7 +77,9 @@ class IslandTable {
 
   /// Returns the roots of the islands that have a constraint, in no defined order. An island that
   /// has merged into another is still listed, but is empty.
-  [[nodiscard]] std::span<const uint16_t> get_roots() const { return roots_; }
+  [[nodiscard]] std::span<const uint16_t> get_roots() const {
+    return std::span(roots_).first(root_count_);
+  }
   /// The body must be awake.
   [[nodiscard]] uint16_t get_root(BodyIndex index) const { return body_roots_[index]; }
   [[nodiscard]] uint16_t get_contact_root(uint32_t contact_index) const {
@@ -117,7 +117,8 @@ class IslandTable {
 
   /// By root.
   std::vector<Island> islands_ = std::vector<Island>(kBodyCountMax);
-  std::vector<uint16_t> roots_;
+  std::vector<uint16_t> roots_ = std::vector<uint16_t>(kBodyCountMax + 1);
+  uint32_t root_count_ = 0;
   std::vector<uint16_t> body_roots_ = std::vector<uint16_t>(kBodyCountMax);
   std::vector<uint16_t> contact_roots_ = std::vector<uint16_t>(kPairCountMax);
   std::vector<uint16_t> next_body_indices_ = std::vector<uint16_t>(kBodyCountMax);
