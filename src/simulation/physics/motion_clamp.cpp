@@ -388,19 +388,19 @@ bool MotionClamp::clamp_motions(State& state, Workspace& workspace) {
   queue_end_ = 0;
   has_woken_bodies_ = false;
   const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
-  for (const BodyIndex index : bodies) {
-    const Pose& start = workspace.start_poses[index];
-    margins_[index].travel = compute_travel_max(state.bodies[index], start);
+  BodySet protruding_bodies;
+  measure_motions(state, workspace.start_poses, margins_, protruding_bodies);
+  protruding_bodies.for_each([&](BodyIndex index) {
     // Two slower bodies whose boxes are apart cannot reach each other's centers.
     if (margins_[index].travel > kHalfExtentMin / 2) {
-      extend_box(state, index, start);
+      extend_box(state, index, workspace.start_poses[index]);
     }
-  }
+  });
   state.unpaired_bodies.for_each([&](BodyIndex index) { enqueue_body(index); });
   for (const PairList& list : state.pair_lists) {
     for (const Pair& pair : list.pairs) {
-      const Margin a = margins_[pair.index_a];
-      const Margin b = margins_[pair.index_b];
+      const MotionMargin a = margins_[pair.index_a];
+      const MotionMargin b = margins_[pair.index_b];
       if (a.travel + b.travel > std::min(a.slack, b.slack) &&
           (find_entry(state, workspace, pair.index_a, pair.index_b) ||
            find_entry(state, workspace, pair.index_b, pair.index_a))) [[unlikely]] {

@@ -5,6 +5,7 @@
 
 #include "simulation/physics/center_sweep.hpp"
 #include "simulation/physics/contact_graph.hpp"
+#include "simulation/physics/motion_bounds.hpp"
 
 namespace tickarena::physics {
 
@@ -29,13 +30,6 @@ class MotionClamp {
   [[nodiscard]] const BodySet& get_clamped_bodies() const { return clamped_bodies_; }
 
  private:
-  struct Margin {
-    /// A bound on the travel of any point of the body.
-    Fixed travel = 0;
-    /// No other body started closer than this to the clearance around the body's center.
-    Fixed slack = 0;
-  };
-
   struct Frame {
     /// A frame replaces one of lower priority.
     [[nodiscard]] int64_t get_priority() const {
@@ -77,7 +71,7 @@ class MotionClamp {
   void set_end_pose(State& state, const Workspace& workspace, BodyIndex index, const Pose& pose);
 
   /// By body index, like the next field. Both are zero between steps.
-  std::vector<Margin> margins_ = std::vector<Margin>(kBodyCountMax);
+  std::vector<MotionMargin> margins_ = std::vector<MotionMargin>(kBodyCountMax);
   std::vector<Correction> corrections_ = std::vector<Correction>(kBodyCountMax);
   BodySet clamped_bodies_;
   /// A ring buffer of `queued_bodies_`, which await check_body().

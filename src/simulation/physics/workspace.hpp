@@ -55,7 +55,8 @@ struct Workspace {
   /// By body index, the pose of each awake body at the start of the step. A body without joints
   /// keeps
   /// that pose in State::bodies until the last substep.
-  std::vector<Pose> start_poses = std::vector<Pose>(kBodyCountMax);
+  /// Padded, so that a kernel can load each element as the start of a row of four.
+  std::vector<Pose> start_poses = std::vector<Pose>(kBodyCountMax + 1);
   IslandTable island_table;
   IslandProjector island_projector;
   ImpactQueue impact_queue;
