@@ -55,6 +55,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [engine-sleep](engine-sleep.md): letting piles sleep without freezing slow bodies.
 - [engine-impacts](engine-impacts.md): restitution that is symmetric and adds no energy.
 - [engine-seams](engine-seams.md): swept contacts, seams, and what engine version 2 costs.
+- [engine-locality](engine-locality.md): islands that distant bodies cannot change, and what that costs.
 - [world-rules](world-rules.md): the world's rules, state hash and scenes.
 - [engine-invariants](engine-invariants.md): keeping centers out of bodies, and bounds on regained energy and on ejection.
 - [frozen-engines](frozen-engines.md): a replay-only copy of engine versions 1 to 3, and runs that exhaust each budget.

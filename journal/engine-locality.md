@@ -35,6 +35,9 @@ contact indices have 16 bits. A bin of 2,025 balls at 30 m/s beside 500 long pla
 
 All accuracy tests passed without tuning. A row of 28 with gaps of 0.3 mm, which had rebounded by 11%, now stays within 2%.
 
+The sweep compares each random cell in a shared arena with the same cell alone. Of its 12 cases, a planted shared impact budget failed 12,
+pruning at each removal 6, joints in index order 6, and pairs in index order 1.
+
 ## Cost
 
 Millions of instructions in `Engine::step` (callgrind, AVX2), before and after this change alone:
@@ -50,6 +53,8 @@ Millions of instructions in `Engine::step` (callgrind, AVX2), before and after t
 
 I expected `field` to gain from the shorter searches. They saved about 15 million, but its factorizations of impacts rose from 75 to
 146 million. In simultaneous runs with AVX-512, `field` and the settled `pile` took 3 to 4% longer, which is within the noise.
+Measuring each body's travel for the motion clamp with a kernel then saved 3.4% of the instructions of `field`, 4.1% of `classroom` and
+2.2% of a classroom replica's tick (`tests/cost/run`), with identical hashes.
 
 Shared budgets had also bounded the time of an arena with many exact islands. Milliseconds per step, single runs on a loaded machine:
 
