@@ -59,3 +59,4 @@ The sweep uses uniform bodies: with mixed densities, falling or coasting heavy b
 ## Cost
 
 With scalar loops, the clamp took 8% of the instructions of `field` and `classroom`, 3% of `scrum` and 6% of `pile`. The guard took 1 to 4%.
+A kernel for its pass over the bodies has since saved 3.4% of `field` and 4.1% of `classroom`; see [engine-locality](engine-locality.md#cost).
