@@ -1,4 +1,4 @@
-// Usage: physics_determinism verify|verify-short [INSTRUCTION_SET]
+// Usage: physics_determinism verify|verify-short [INSTRUCTION_SET [SHARD_INDEX SHARD_COUNT]]
 //        physics_determinism list|pin
 //        physics_determinism fuzz FIRST_SEED SEED_COUNT
 
@@ -150,16 +150,19 @@ void print_current_hashes() {
   fmt::print("}});\n\n}}  // namespace tickarena\n");
 }
 
-bool verify_pinned_runs(const std::string& instruction_set, bool includes_long_runs) {
+bool verify_pinned_runs(const std::string& instruction_set, bool includes_long_runs,
+                        size_t shard_index, size_t shard_count) {
   if (const Result<void> result = select_instruction_set(instruction_set); !result) {
     fmt::print(stderr, "{}\n", result.error().message);
     return false;
   }
   TICKARENA_ASSERT_EQ(get_instruction_set(), instruction_set);
+  TICKARENA_ASSERT(shard_index < shard_count);
   bool is_equal = true;
+  size_t run_index = 0;
   for (const std::vector<Run>& runs : {list_frozen_runs(), list_current_runs()}) {
     for (const Run& run : runs) {
-      if (run.is_long && !includes_long_runs) {
+      if (run_index++ % shard_count != shard_index || (run.is_long && !includes_long_runs)) {
         continue;
       }
       if (const uint64_t hash = run.compute_hash(); hash != run.expected_hash) {
@@ -251,14 +254,17 @@ bool run_command(const std::vector<std::string>& arguments) {
     }
     return true;
   }
-  if (!arguments.empty() && arguments.size() <= 2 &&
+  const bool is_sharded = arguments.size() == 4;
+  if (!arguments.empty() && (arguments.size() <= 2 || is_sharded) &&
       (arguments[0] == "verify" || arguments[0] == "verify-short")) {
-    return verify_pinned_runs(arguments.size() == 2 ? arguments[1] : get_instruction_set(),
-                              arguments[0] == "verify");
+    return verify_pinned_runs(arguments.size() >= 2 ? arguments[1] : get_instruction_set(),
+                              arguments[0] == "verify",
+                              is_sharded ? std::strtoul(arguments[2].c_str(), nullptr, 10) : 0,
+                              is_sharded ? std::strtoul(arguments[3].c_str(), nullptr, 10) : 1);
   }
-  fmt::print(
-      stderr,
-      "expected one of: verify|verify-short [INSTRUCTION_SET], list, fuzz FIRST_SEED SEED_COUNT\n");
+  fmt::print(stderr,
+             "expected one of: verify|verify-short [INSTRUCTION_SET [SHARD_INDEX SHARD_COUNT]], "
+             "list, fuzz FIRST_SEED SEED_COUNT\n");
   return false;
 }
 

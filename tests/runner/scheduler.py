@@ -1,6 +1,7 @@
 """Runs a graph of jobs on the available cores, the longest first."""
 
 import dataclasses
+import enum
 import os
 import signal
 import subprocess
@@ -39,6 +40,18 @@ class Job:
     list_successors: Callable[[], Iterable["Job"]] | None = None
 
 
+class Queue(enum.Enum):
+    DEADLINES = enum.auto()
+    PARALLEL = enum.auto()
+    SINGLE_CORE = enum.auto()
+
+
+def get_queue(job: Job) -> Queue:
+    if job.has_deadlines:
+        return Queue.DEADLINES
+    return Queue.PARALLEL if job.core_count > 1 else Queue.SINGLE_CORE
+
+
 @dataclasses.dataclass
 class Result:
     job: Job
@@ -68,7 +81,6 @@ class Scheduler:
         self.on_result = on_result
         self.free_cores = sorted(os.sched_getaffinity(0))
         self.core_count = len(self.free_cores)
-        self.free_slot_count = int(self.core_count * COMPUTE_OVERSUBSCRIPTION)
         self.known_jobs: set[Job] = set()
         self.prerequisites: set[Job] = set()
         self.pending_jobs: list[Job] = []
@@ -104,9 +116,22 @@ class Scheduler:
             return float("inf")
         return self.durations_s.get(job.name, DEFAULT_DURATION_S)
 
+    def count_used_cores(self, queue: Queue) -> int:
+        jobs = (running.job for running in self.running_jobs.values())
+        return sum(min(job.core_count, self.core_count) for job in jobs if get_queue(job) is queue)
+
+    def count_available_cores(self, queue: Queue) -> int:
+        if queue is Queue.DEADLINES:
+            return len(self.free_cores)
+        limit = int(self.core_count * COMPUTE_OVERSUBSCRIPTION)
+        if queue is Queue.SINGLE_CORE:
+            # These fill the serial phases of parallel jobs, so they always get half of the cores.
+            limit = max(limit - self.count_used_cores(Queue.PARALLEL), self.core_count // 2)
+        return max(0, limit - self.count_used_cores(queue))
+
     def start_ready_jobs(self) -> None:
-        # No job overtakes one of its kind that waits for cores, which could otherwise starve.
-        blocked_kinds = set()
+        # No job overtakes one of its queue that waits for cores, which could otherwise starve.
+        blocked_queues: set[Queue] = set()
         for job in sorted(self.pending_jobs, key=self.get_priority, reverse=True):
             if not all(dependency in self.results for dependency in job.dependencies):
                 continue
@@ -114,9 +139,11 @@ class Scheduler:
             if any(self.results[dependency].exit_code != 0 for dependency in job.dependencies):
                 self.pending_jobs.remove(job)
                 self.record_result(Result(job, None))
-            elif core_count > (len(self.free_cores) if job.has_deadlines else self.free_slot_count):
-                blocked_kinds.add(job.has_deadlines)
-            elif job.has_deadlines not in blocked_kinds:
+            elif get_queue(job) in blocked_queues:
+                continue
+            elif core_count > self.count_available_cores(get_queue(job)):
+                blocked_queues.add(get_queue(job))
+            else:
                 self.pending_jobs.remove(job)
                 self.start_job(job, core_count)
 
@@ -126,7 +153,6 @@ class Scheduler:
             reserved_cores = [self.free_cores.pop() for _ in range(core_count)]
             command = ["taskset", "--cpu-list", ",".join(map(str, reserved_cores))]
         else:
-            self.free_slot_count -= core_count
             command = ["chrt", "--idle", "0"]
         command += ["timeout", "--verbose", "--signal=KILL", str(job.timeout_s)]
         # nproc reports OMP_NUM_THREADS.
@@ -155,8 +181,6 @@ class Scheduler:
         job = running.job
         exit_code = running.process.returncode = os.waitstatus_to_exitcode(status)
         self.free_cores += running.reserved_cores
-        if not job.has_deadlines:
-            self.free_slot_count += min(job.core_count, self.core_count)
         duration_s = time.monotonic() - running.start_time_s
         self.record_result(Result(job, exit_code, duration_s, usage.ru_utime + usage.ru_stime))
         if exit_code == 0 and job.list_successors:

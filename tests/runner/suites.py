@@ -172,7 +172,7 @@ def list_quick_jobs() -> Iterator[Job]:
 
 def list_determinism_jobs() -> Iterator[Job]:
     for variant in read_output("tests/determinism/run", "--list").split():
-        core_count = HALF_CORE_COUNT if variant == "checked" else 4
+        core_count = HALF_CORE_COUNT if variant == "checked" else QUARTER_CORE_COUNT
         yield Job(
             f"determinism/{variant}",
             ["tests/determinism/run", variant],
@@ -216,7 +216,9 @@ DEFAULT_SUITES: Suites = {
     "e2e": list_e2e_jobs,
     "dst": list_simulation_jobs,
     "planted_bugs": lambda: [
-        Job("planted_bugs/run", PLANTED_BUGS_COMMAND, HALF_CORE_COUNT, dependencies=[BUILD_TESTS])
+        Job(
+            "planted_bugs/run", PLANTED_BUGS_COMMAND, QUARTER_CORE_COUNT, dependencies=[BUILD_TESTS]
+        )
     ],
     "fuzz": lambda: [make_listing_job("fuzz", BUILD_FUZZ, list_fuzz_jobs)],
     "determinism": list_determinism_jobs,
