@@ -75,6 +75,7 @@ STUDENT_COMMANDS = [
     bytes([8, *payloads.encode_spring(0, 1)[1:], 1, 1]),
     bytes([9, 0, 0, 0, 0]),
     bytes([10, 1, 0, 0, 0]) + bytes(6),
+    bytes([11, *bytes(12), 1]),
 ]
 TEACHER_COMMANDS = [
     bytes(payload)
