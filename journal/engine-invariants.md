@@ -60,3 +60,6 @@ The sweep uses uniform bodies: with mixed densities, falling or coasting heavy b
 
 With scalar loops, the clamp took 8% of the instructions of `field` and `classroom`, 3% of `scrum` and 6% of `pile`. The guard took 1 to 4%.
 A kernel for its pass over the bodies has since saved 3.4% of `field` and 4.1% of `classroom`; see [engine-locality](engine-locality.md#cost).
+
+With 2,500 balls pulled into one corner, beyond the limit on pairs, the clamp was 91% of a step of 84 ms. Rejecting neighbors by their
+relative path first made that step 46 ms, with the same hash.

@@ -82,6 +82,21 @@ bool extend_box(State& state, BodyIndex index, const Pose& start) {
   return true;
 }
 
+/// A cheap test for bodies that move together. Returns true if the centers stay farther apart along
+/// one axis than either body extends.
+bool are_paths_apart(const State& state, const Workspace& workspace, BodyIndex index_a,
+                     BodyIndex index_b) {
+  const Body& a = state.bodies[index_a];
+  const Body& b = state.bodies[index_b];
+  const Vector2 start = get_path(state, workspace, index_a).start.position -
+                        get_path(state, workspace, index_b).start.position;
+  const Vector2 end = a.transform.position - b.transform.position;
+  const Fixed reach = std::max(a.extent.half_extents.x + a.extent.half_extents.y,
+                               b.extent.half_extents.x + b.extent.half_extents.y);
+  return std::max({std::min(start.x, end.x), -std::max(start.x, end.x), std::min(start.y, end.y),
+                   -std::max(start.y, end.y)}) > reach + 4 * kCenterClearance;
+}
+
 bool is_loaded(const State& state, ContactGraph::Contact contact) {
   const Pair& pair = state.pair_lists[contact.pair_kind].pairs[contact.pair_index];
   return std::ranges::max(pair.normal_impulses) > 0;
@@ -367,7 +382,7 @@ void MotionClamp::check_body(State& state, Workspace& workspace, BodyIndex index
   }
   const std::span<uint16_t> neighbors = std::span(neighbors_).first(count);
   count -= std::ranges::remove_if(neighbors, [&](BodyIndex neighbor) {
-             return neighbor == index ||
+             return neighbor == index || are_paths_apart(state, workspace, index, neighbor) ||
                     (!find_entry(state, workspace, index, neighbor) &&
                      !find_entry(state, workspace, neighbor, index)) ||
                     is_collision_disabled(state, index, neighbor);
