@@ -85,7 +85,8 @@ def list_ctest_jobs(suite: str, preset: str) -> Iterator[Job]:
     for test in json.loads(listing)["tests"]:
         name, command = f"{suite}/{test['name']}", test["command"]
         if not command[0].endswith("_test"):
-            yield Job(name, command)
+            properties = {entry["name"]: entry["value"] for entry in test["properties"]}
+            yield Job(name, command, directory=properties["WORKING_DIRECTORY"])
             continue
         is_cluster = test["name"] == "cluster_process"
         for pattern in list_googletest_filters(command[0], is_cluster or test["name"] == "physics"):
