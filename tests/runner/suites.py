@@ -83,7 +83,8 @@ def list_googletest_filters(executable: str, is_per_test: bool) -> Iterator[str]
 def list_ctest_jobs(suite: str, preset: str) -> Iterator[Job]:
     listing = read_output("ctest", "--test-dir", f"build/{preset}", "--show-only=json-v1")
     for test in json.loads(listing)["tests"]:
-        name, command = f"{suite}/{test['name']}", test["command"]
+        name = f"{suite}/{test['name']}"
+        command = test.get("command", ["sh", "-c", "echo the executable is not built; exit 1"])
         if not command[0].endswith("_test"):
             properties = {entry["name"]: entry["value"] for entry in test["properties"]}
             yield Job(name, command, directory=properties["WORKING_DIRECTORY"])
