@@ -56,6 +56,8 @@ TEST(KeyRegistry, RefusalTimeIsTheEarliestThatWasNotUndone) {
   for (const int64_t unix_s : {50, 40, 60}) {
     registry.merge_entry(make_entry(KeyState::kDeleted, unix_s));
   }
+  EXPECT_EQ(get_refusal_unix_s(registry), 20) << "a deletion must not hide an earlier disabling";
+  registry.merge_entry(make_entry(KeyState::kEnabled, 30));
   EXPECT_EQ(get_refusal_unix_s(registry), 40);
 }
 
