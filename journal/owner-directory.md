@@ -43,6 +43,9 @@ A creation takes three commits instead of one. With 100,000 arenas of the same o
 first creation succeeded 8.8 and 9.9 s after the start, against 3.5 s for a restart of 0.3.0 (two runs). 100,000 entries, one home's share of 48 million, take under
 3.5 MB in a snapshot. No cluster of that size was run.
 
+A creation without a key used to succeed while any partition had a leader, and now needs its owner's home. When two of six sequencers took
+12 of 24 partitions down, half of the owners lost it. Exempting admins would leave arenas that a teacher account of the same subject does not list.
+
 ## Saves without a clock
 
 A save without `last_tick` counted as a retry by the gateway's wall clock, so a corrected clock returned an old experiment. Saves now have

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "classroom_cluster.hpp"
+#include "history/records/owner_homes.hpp"
 
 namespace tickarena {
 namespace {
@@ -15,7 +16,7 @@ class ControllerOutage : public testing::Test, private ClusterObserver {
       simulator->node->get_cluster().add_observer(*this);
     }
     test_.simulation.run_for(3s);
-    EXPECT_FALSE(try_create_arena());
+    EXPECT_FALSE(try_create_arena("admin"));
   }
 
   void stop_controller() {
@@ -31,9 +32,27 @@ class ControllerOutage : public testing::Test, private ClusterObserver {
     test_.simulation.run_for(60s);
   }
 
-  bool try_create_arena() {
+  /// Returns an owner for each home partition that has a leader.
+  std::vector<std::string> list_served_owners() {
+    const int partition_count = test_.cluster.select_nodes(NodeRole::kGateway)[0]
+                                    ->node->get_cluster()
+                                    .get_map()
+                                    .partitions_size();
+    std::vector<std::string> owners;
+    std::set<PartitionId> home_ids;
+    for (int number = 0; std::ssize(home_ids) < partition_count; ++number) {
+      const std::string owner = number == 0 ? "admin" : std::to_string(number);
+      const PartitionId home_id = get_home_partition(get_owner_slot(owner), partition_count);
+      if (home_ids.insert(home_id).second && test_.cluster.find_leader(home_id) != nullptr) {
+        owners.push_back(owner);
+      }
+    }
+    return owners;
+  }
+
+  bool try_create_arena(const std::string& owner) {
     std::optional<Result<ArenaId>> result;
-    api_.create_arena(test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin"), "arena",
+    api_.create_arena(test_.cluster.sign_token(Role::kAdmin, std::nullopt, owner), "arena",
                       R"({"kind": "empty"})",
                       [&](Result<ArenaId> response) { result = std::move(response); });
     test_.run_until([&] { return result.has_value(); });
@@ -55,14 +74,18 @@ class ControllerOutage : public testing::Test, private ClusterObserver {
 TEST_F(ControllerOutage, ArenaIsCreatedIfTheLoadEndedBeforeIt) {
   end_load();
   stop_controller();
-  EXPECT_TRUE(try_create_arena());
+  const std::vector<std::string> owners = list_served_owners();
+  ASSERT_GE(owners.size(), 12);
+  for (const std::string& owner : owners) {
+    EXPECT_TRUE(try_create_arena(owner)) << owner;
+  }
 }
 
 /// A known issue: admission uses the loads in the controller's last map.
 TEST_F(ControllerOutage, ArenaIsCreatedIfTheLoadEndsDuringIt) {
   stop_controller();
   end_load();
-  const bool is_created = try_create_arena();
+  const bool is_created = try_create_arena(list_served_owners().at(0));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_created), "is_created");
 }
 
