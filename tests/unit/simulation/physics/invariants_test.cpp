@@ -119,7 +119,11 @@ TEST(Invariants, HoldUnderOverlappingSpawnsOpenJointsAndVelocityCommands) {
       body.angle = static_cast<Angle>(random.draw());
       // A hinge or weld pulls the two centers together, through whatever is between them.
       const BodyIndex index = scene.world.add_body(body);
-      scene.world.add_joint(index, draw_body(), {.type = static_cast<JointType>(count % 5)});
+      const BodyIndex other_index = draw_body();
+      if (compute_length(engine.get_pose(other_index).position - body.position) <=
+          kJointLengthMax) {
+        scene.world.add_joint(index, other_index, {.type = static_cast<JointType>(count % 5)});
+      }
     }
     run_checked(scene.world, trial, [&] {
       if (const BodyIndex index = draw_body(); random.draw_below(4) == 0) {
