@@ -168,6 +168,14 @@ PLANTED_BUGS = [
         "verification_ = Verification::kRunning;",
         "verification_ = Verification::kComplete; return;",
     ),
+    PlantedBug(
+        "serve_replaced_generation",
+        ("saved",),
+        "src/log/consensus/member_state.hpp",
+        "(is_plan_committed(plan) || is_sole_survivor());",
+        "false;",
+        "rival_survivors",
+    ),
 ]
 
 

@@ -149,6 +149,77 @@ void create_arenas(Harness& harness, AdminClient& admin,
   }
 }
 
+/// Bounds the ticks that arenas commit from now on.
+class TickBounds {
+ public:
+  explicit TickBounds(const Harness& harness)
+      // Every view is live, so no arena is further ahead of its clients than this.
+      : start_time_(harness.get_time() - limits::kStaleAge) {
+    for (const ArenaRecord& arena : harness.arenas) {
+      start_ticks_[arena.arena_id] = arena.get_newest_tick();
+    }
+  }
+
+  /// Lets the checkers accept the loss of what was committed after `positions` until `loss_time`.
+  void record_rollbacks(Harness& harness, const SurvivingPositions& positions,
+                        Instant loss_time) const {
+    for (ArenaRecord& arena : harness.arenas) {
+      const PartitionId id = get_partition_id(arena.arena_id);
+      if (positions.contains(id)) {
+        arena.rollback = {
+            .complete_time = harness.monitor.find_last_complete_time(id, positions.at(id)),
+            .loss_time = loss_time,
+            .last_tick = {start_ticks_.at(arena.arena_id).value +
+                          (loss_time - start_time_) / kTickPeriod}};
+      }
+    }
+  }
+
+ private:
+  Instant start_time_;
+  std::map<ArenaId, Tick> start_ticks_;
+};
+
+/// Forces `partition_id` on `survivor`, and the controller on any node but `absent_node`, every
+/// 500 ms until `condition` holds.
+void repeat_forced_recovery(Harness& harness, PartitionId partition_id,
+                            const SimulatedNode* survivor, const SimulatedNode* absent_node,
+                            const std::function<bool()>& condition) {
+  const auto force_member = [](const SimulatedNode& node, PartitionId id) {
+    if (node.find_member_status(id).value_or(PartitionStatus()).has_payloads) {
+      std::ignore = node.node->find_log_host()->force_recovery(id, /*is_dry_run=*/false);
+      node.machine->request_poll();
+    }
+  };
+  for (int count = 0; count < 30 && !harness.run_until(condition, 500ms); ++count) {
+    force_member(*survivor, partition_id);
+    for (const SimulatedNode* node : harness.cluster.select_nodes(NodeRole::kSequencer)) {
+      if (node != absent_node) {
+        force_member(*node, kControllerPartitionId);
+      }
+    }
+  }
+}
+
+/// Reconnects and forces `survivor`, and isolates it again in the event that starts its generation.
+void isolate_at_generation_start(Harness& harness, PartitionId partition_id,
+                                 const SimulatedNode* survivor, const SimulatedNode* absent_node) {
+  harness.reset_all_streams(*survivor->machine);
+  harness.set_isolated(*survivor->machine, false);
+  bool has_started = false;
+  harness.on_branch = [&](std::string_view name) {
+    if (name == "recovery.forced" && harness.simulation.get_active_machine() == survivor->machine &&
+        survivor->find_member_status(partition_id).value_or(PartitionStatus()).voter_ids ==
+            std::vector{survivor->config.node_id}) {
+      has_started = true;
+      harness.set_isolated(*survivor->machine, true);
+    }
+  };
+  repeat_forced_recovery(harness, partition_id, survivor, absent_node, [&] { return has_started; });
+  harness.on_branch = nullptr;
+  harness.set_isolated(*survivor->machine, true);
+}
+
 void lose_majority(Harness& harness, bool is_interrupted) {
   Random& random = harness.random;
   SimulatedCluster& cluster = harness.cluster;
@@ -158,12 +229,7 @@ void lose_majority(Harness& harness, bool is_interrupted) {
   std::vector<SimulatedNode*> lost_nodes = harness.draw_members(harness.draw_arena());
   const size_t survivor_count = random.draw_below(3) == 0 ? 1 : cluster.get_minority_size();
   std::vector<SimulatedNode*> survivors;
-  // Every view is live, so no arena is further ahead of its clients than this.
-  const Instant start_time = harness.get_time() - limits::kStaleAge;
-  std::map<ArenaId, Tick> start_ticks;
-  for (const ArenaRecord& arena : harness.arenas) {
-    start_ticks[arena.arena_id] = arena.get_newest_tick();
-  }
+  const TickBounds tick_bounds(harness);
 
   const auto arena_ids = std::make_shared<std::set<uint64_t>>();
   while (survivors.size() < survivor_count) {
@@ -213,16 +279,7 @@ void lose_majority(Harness& harness, bool is_interrupted) {
   harness.run_for(random.draw_duration(1s, 3s));
 
   const SurvivingPositions positions = force_leaderless_partitions(harness);
-  for (ArenaRecord& arena : harness.arenas) {
-    const PartitionId id = get_partition_id(arena.arena_id);
-    if (positions.contains(id)) {
-      arena.rollback = {
-          .complete_time = harness.monitor.find_last_complete_time(id, positions.at(id)),
-          .loss_time = loss_time,
-          .last_tick = {start_ticks.at(arena.arena_id).value +
-                        (loss_time - start_time) / kTickPeriod}};
-    }
-  }
+  tick_bounds.record_rollbacks(harness, positions, loss_time);
 
   for (SimulatedNode* node : lost_nodes) {
     if (node != intact_node) {
@@ -275,6 +332,51 @@ void force_recovery_of_lagging_survivor(Harness& harness) {
 
 void restart_during_forced_recovery(Harness& harness) {
   lose_majority(harness, /*is_interrupted=*/true);
+}
+
+void force_survivors_in_turn(Harness& harness) {
+  SimulatedCluster& cluster = harness.cluster;
+  const ArenaRecord& arena = harness.draw_arena();
+  const PartitionId partition_id = get_partition_id(arena.arena_id);
+  std::vector<SimulatedNode*> lost_nodes = harness.draw_members(arena);
+  std::array survivors{lost_nodes[0], lost_nodes[1]};
+  lost_nodes.erase(lost_nodes.begin(), lost_nodes.begin() + 2);
+  const TickBounds tick_bounds(harness);
+  ConsensusMonitor::Position position{Term{UINT64_MAX}, LogIndex{}};
+  for (const SimulatedNode* node : survivors) {
+    harness.set_isolated(*node->machine, true);
+    const PartitionStatus status = node->find_member_status(partition_id).value();
+    position = std::min(position, {status.last_term, status.last_index});
+  }
+  // The survivors sync their logs meanwhile.
+  harness.run_for(50ms);
+  for (SimulatedNode* node : lost_nodes) {
+    harness.crash_node(*node);
+    harness.disk_damage.apply_fault(*node, DiskFault::kWipe);
+  }
+  const Instant loss_time = harness.get_time();
+  cluster.start_all_nodes();
+
+  for (int64_t count = harness.random.draw_between(2, 3); count > 0; --count) {
+    isolate_at_generation_start(harness, partition_id, survivors[0], survivors[1]);
+    interrupt_recovery(harness);
+    std::swap(survivors[0], survivors[1]);
+  }
+  // The first survivor to return has the plan that the other's has replaced.
+  for (const bool is_last : {false, true}) {
+    harness.reset_all_streams(*survivors[0]->machine);
+    harness.set_isolated(*survivors[0]->machine, false);
+    const Instant return_time = harness.get_time();
+    repeat_forced_recovery(harness, partition_id, survivors[0], is_last ? nullptr : survivors[1],
+                           [&] { return arena.newest_acknowledged_send_time > return_time + 1s; });
+    std::swap(survivors[0], survivors[1]);
+  }
+  SurvivingPositions positions;
+  if (!harness.run_until([&] { return !cluster.find_leaderless_partition(); }, 4s)) {
+    positions = force_leaderless_partitions(harness);
+  }
+  positions[partition_id] = position;
+  tick_bounds.record_rollbacks(harness, positions, loss_time);
 }
 
 }  // namespace tickarena::dst

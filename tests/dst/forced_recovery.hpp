@@ -11,5 +11,7 @@ void force_recovery_of_lagging_survivor(Harness& harness);
 
 /// The same, while sequencers restart before the recovery is complete.
 void restart_during_forced_recovery(Harness& harness);
+/// Forces two survivors in turn, and cuts each off while its plan takes effect.
+void force_survivors_in_turn(Harness& harness);
 
 }  // namespace tickarena::dst

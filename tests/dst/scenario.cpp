@@ -50,6 +50,7 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"stale_map", serve_with_stale_maps, ScheduleKind::kAvailability, 3},
     {"client_outage", isolate_clients_beyond_expiry, ScheduleKind::kAvailability, 2},
     {"growth", add_sequencers_with_slow_links, ScheduleKind::kAvailability, 3},
+    {"rival_survivors", force_survivors_in_turn, ScheduleKind::kDataLoss, 3},
 });
 
 /// Returns null for a run with only random faults.

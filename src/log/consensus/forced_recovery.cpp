@@ -188,7 +188,6 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
           [&](const Recovery::Answer& answer) { return is_own_plan(answer.synced_plan); })) {
     return std::nullopt;
   }
-  record_coverage("recovery.forced");
   return Term{state_.plan.generation() << kGenerationShift};
 }
 

@@ -200,6 +200,7 @@ void RaftMember::start_generation(Term term) {
   state_.committed = {};
   election_.spend_vote();
   become_leader({.voter_ids = {state_.node_id}, .is_reduced = true});
+  record_coverage("recovery.forced");
 }
 
 void RaftMember::set_plans(const pb::RecoveryPlan& plan, const pb::RecoveryPlan& synced_plan) {
@@ -217,6 +218,7 @@ void RaftMember::enforce_fence() {
     return;
   }
   if (leadership_) {
+    record_coverage("recovery.leader_fenced");
     resign({});
   }
   forget_leader({});
