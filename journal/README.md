@@ -32,6 +32,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [full-member-set](full-member-set.md): why stopped voters are no longer demoted.
 - [restart-markers](restart-markers.md): rejoining after a process restart, incarnations, and declared loss.
 - [forced-recovery](forced-recovery.md): making a forced recovery on the wrong member harmless.
+- [recovery-plan](recovery-plan.md): one stored plan instead of negotiated generations.
 - [log-generations](log-generations.md): keeping abandoned ticks out of replicas, routers and clients.
 - [blob-durability](blob-durability.md): staged snapshots, lost blobs, quarantine and verification at start-up.
 - [migration](migration.md): confirming old directories and backups instead of inferring their origin.

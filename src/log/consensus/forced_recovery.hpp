@@ -12,7 +12,7 @@ namespace tickarena::raft {
 
 /// An operator's request that this member continue without its majority. It asks for a RecoveryPlan
 /// once a stable set of responders can form a new majority, and starts the plan's generation once
-/// such a majority has synced the plan. See journal/forced-recovery.md.
+/// such a majority has synced the plan. See journal/recovery-plan.md.
 class ForcedRecovery {
  public:
   ForcedRecovery(const MemberState& state, const Recovery& recovery)

@@ -20,7 +20,7 @@
 
 namespace tickarena {
 
-/// The generation of a forced recovery is its Unix time plus less than this.
+/// The generation of a forced recovery is its Unix time, in release 0.3.0 plus less than this.
 inline constexpr uint64_t kForcedGenerationSpread = 5;
 
 /// A partition's resident and archived arenas, their indexes and their snapshots. It knows neither
