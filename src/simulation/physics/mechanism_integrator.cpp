@@ -31,16 +31,6 @@ constexpr int32_t kJamComplianceFactor = 8;
 constexpr Fixed kCorrectionSpeedMax = to_fixed(3);
 /// Closing larger errors as quickly as small ones would jerk a taut chain.
 constexpr Fixed kFineCorrectionSpeedMax = to_fixed(0.02);
-/// With joints, the corrections of a substep may do the work of 2^-7 of the kinetic energy, plus
-/// that of lifting every body at the following speed.
-constexpr int kCorrectionWorkShift = 7;
-constexpr Fixed kLiftSpeedMax = to_fixed(0.02);
-/// This part of a correction speed is exempt from that limit, so that every joint closes.
-constexpr Fixed kExemptCorrectionSpeedMax = to_fixed(0.002);
-/// The kernels' result for a substep is unstable if it changes a joint's error by more than the
-/// first value, or has more than twice the kinetic energy plus that of the second.
-constexpr Fixed kFallbackErrorChangeMax = to_fixed(0.005);
-constexpr Fixed kFallbackSpeedMargin = to_fixed(0.5);
 constexpr Fixed kCurvatureVelocityMax = to_fixed(60);
 /// The curvature velocity of a whole substep that the rounding of positions can cause.
 constexpr Fixed kCurvatureNoiseMax = 4 * kSubstepsPerSecond;
@@ -54,10 +44,6 @@ constexpr int kSweepCountMin = 3;
 
 bool is_unilateral(RowKind kind) {
   return kind == RowKind::kNormal || kind == RowKind::kLimit;
-}
-
-bool has_gap(const MechanismRow& row) {
-  return is_unilateral(row.source.kind) && row.start_error > 0;
 }
 
 Precise scale_precise(Precise value, int32_t factor) {
@@ -173,8 +159,11 @@ class MechanismIntegrator {
       } else if (budget_ > 0 && can_halve()) {
         set_halving_count(halving_count_ + 1);
       } else {
-        // The first substep always completes, so that the mechanism advances in every step.
-        return apply_fallback(/*allows_truncation=*/substep != 0);
+        for (const MechanismBody& body : view_.bodies) {
+          move_body(body.index, body.fallback_displacement);
+        }
+        reload_joint_rows(0);
+        return IntegrationResult::kFailed;
       }
     }
     for (MechanismBody& body : view_.bodies) {
@@ -183,60 +172,7 @@ class MechanismIntegrator {
     return is_jammed_ ? IntegrationResult::kInexact : IntegrationResult::kExact;
   }
 
-  IntegrationResult continue_fallback() {
-    adopt_start_poses();
-    for (MechanismRow& row : view_.rows) {
-      row.start_error = row.source.error;
-    }
-    return apply_fallback(/*allows_truncation=*/true);
-  }
-
  private:
-  /// Truncation would delay the center of mass of an isolated mechanism, and separate any mechanism
-  /// from a kinematic body.
-  [[nodiscard]] bool can_truncate() const {
-    const auto has_body_type = [&](BodyType type) {
-      return std::ranges::any_of(view_.rows, [&](const MechanismRow& row) {
-        const auto [index_a, index_b] = row.source.constraint.body_indices;
-        return state_.properties[index_a].type == type || state_.properties[index_b].type == type;
-      });
-    };
-    return has_body_type(BodyType::kStatic) && !has_body_type(BodyType::kKinematic);
-  }
-
-  [[nodiscard]] bool has_excess_fallback_energy() const {
-    Int128 excess = 0;
-    for (const MechanismBody& body : view_.bodies) {
-      const auto compute_energy = [&](const Twist& velocity) {
-        return compute_kinetic_energy(state_, body.index, velocity);
-      };
-      const Twist start = round_displacement(body.displacement);
-      const Twist& end = body.fallback_displacement;
-      excess += compute_energy({end.linear - start.linear, end.spin - start.spin}) -
-                2 * compute_energy(workspace_.impact_bodies[body.index].velocity) -
-                compute_energy({{kFallbackSpeedMargin, 0}, 0});
-    }
-    return excess > 0;
-  }
-
-  IntegrationResult apply_fallback(bool allows_truncation) {
-    for (const MechanismBody& body : view_.bodies) {
-      move_body(body.index, body.fallback_displacement);
-    }
-    reload_joint_rows(0);
-    if (!allows_truncation || !can_truncate() ||
-        (!has_excess_error_change(kFallbackErrorChangeMax) && !has_excess_fallback_energy())) {
-      return IntegrationResult::kFailed;
-    }
-    for (MechanismBody& body : view_.bodies) {
-      move_body(body.index, round_displacement(body.displacement));
-      solver_.set_precise_velocity(body.index, body.velocity);
-      body.final_velocity = solver_.get_velocity(body.index, 0);
-    }
-    reload_joint_rows(0);
-    return IntegrationResult::kTruncated;
-  }
-
   [[nodiscard]] bool can_halve() const { return halving_count_ < kHalvingCountMax; }
 
   /// Returns the time from the end of the interval to that of the substep.
@@ -419,9 +355,9 @@ class MechanismIntegrator {
 
   /// Returns the velocity at which the row's error is removed. A gap may close at once. A contact's
   /// overlap goes slowly, because the rounding of positions would keep a heavy load vibrating.
-  [[nodiscard]] int64_t compute_unscaled_correction_speed(const MechanismRow& row) const {
+  [[nodiscard]] int64_t compute_correction_speed(const MechanismRow& row) const {
     const int64_t speed = compute_error_speed(row.start_error, row.source);
-    if (has_gap(row)) {
+    if (is_unilateral(row.source.kind) && speed > 0) {
       return speed << halving_count_;
     }
     if (row.keeps_soft_overlap) {
@@ -430,48 +366,6 @@ class MechanismIntegrator {
     const int64_t fine_speed =
         row.is_contact() ? 0 : clamp_magnitude(speed / 2, kFineCorrectionSpeedMax);
     return clamp_magnitude(speed / 16 + fine_speed, kCorrectionSpeedMax);
-  }
-
-  [[nodiscard]] int64_t compute_correction_speed(const MechanismRow& row) const {
-    const int64_t speed = compute_unscaled_correction_speed(row);
-    if (correction_factor_ == kUnitOne || has_gap(row)) {
-      return speed;
-    }
-    const int64_t exempt_speed = clamp_magnitude(speed, kExemptCorrectionSpeedMax);
-    return exempt_speed + (speed - exempt_speed) * correction_factor_ / kUnitOne;
-  }
-
-  /// Returns the Q1.30 factor that limits the work of the corrections against the impulses of the
-  /// last interval to what EnergyGuard can remove from the kinetic energy.
-  [[nodiscard]] int32_t compute_correction_factor() const {
-    if (!has_joint_) {
-      return kUnitOne;
-    }
-    Int128 work = 0;
-    Int128 work_max = 0;
-    for (const MechanismRow& row : view_.rows) {
-      if ((row.source.kind != RowKind::kRigid && !is_unilateral(row.source.kind)) || has_gap(row)) {
-        continue;
-      }
-      if (const int64_t speed = compute_unscaled_correction_speed(row);
-          std::abs(speed) > kExemptCorrectionSpeedMax) {
-        const Int128 momentum = Int128{compute_reduced_mass(state_, row.source.constraint)} *
-                                (row.impulse / to_precise(1));
-        work -= momentum * speed;
-        // The row's compliance dissipates this part.
-        work_max += momentum * (scale_precise(row.impulse, row.compliance) / to_precise(2));
-      }
-    }
-    for (const MechanismBody& body :
-         view_.bodies.first(work > work_max ? view_.bodies.size() : 0)) {
-      const Vector2 change = workspace_.impact_bodies[body.index].free_change.linear;
-      const Int128 energy =
-          compute_kinetic_energy(state_, body.index, solver_.get_velocity(body.index, 0));
-      work_max += (energy >> kCorrectionWorkShift) + Int128{state_.properties[body.index].mass} *
-                                                         kLiftSpeedMax *
-                                                         (std::abs(change.x) + std::abs(change.y));
-    }
-    return work <= work_max ? kUnitOne : static_cast<int32_t>(work_max / (work / kUnitOne + 1));
   }
 
   /// Sets the equation for the impulse that, acting for the whole interval, gives the row the mean
@@ -635,10 +529,6 @@ class MechanismIntegrator {
       if (row.source.kind == RowKind::kLimit && row.impulse == 0) {
         row.curvature_velocity = 0;
       }
-    }
-    correction_factor_ = compute_correction_factor();
-    for (size_t index = 0; index < view_.rows.size(); ++index) {
-      const MechanismRow& row = view_.rows[index];
       set_motion_equation(row, view_.equations[index]);
       if (row.source.kind == RowKind::kFriction) {
         view_.equations[index].normal_count = row.row_index;
@@ -735,9 +625,6 @@ class MechanismIntegrator {
   int32_t time_ = 0;
   /// Newton's method has failed to converge in this substep.
   bool is_jammed_ = false;
-  bool has_joint_ = !std::ranges::all_of(view_.rows, &MechanismRow::is_contact);
-  /// The result of compute_correction_factor() for this interval.
-  int32_t correction_factor_ = kUnitOne;
   int64_t reserved_interval_count_ = std::ranges::any_of(view_.rows, &MechanismRow::is_contact)
                                          ? kReservedContactIntervalCount
                                          : kReservedIntervalCount;
@@ -760,12 +647,6 @@ IntegrationResult integrate_mechanism(State& state, Workspace& workspace, const 
                                       int substep, int& halving_count, int64_t& budget) {
   return MechanismIntegrator(state, workspace, view, halving_count, budget)
       .integrate_substep(substep);
-}
-
-IntegrationResult continue_fallback(State& state, Workspace& workspace, const MechanismView& view) {
-  int halving_count = 0;
-  int64_t budget = 0;
-  return MechanismIntegrator(state, workspace, view, halving_count, budget).continue_fallback();
 }
 
 }  // namespace tickarena::physics

@@ -82,10 +82,7 @@ enum class IntegrationResult : uint8_t {
   kInexact,
   /// No interval was short enough, or the budget ran out. The bodies are where the kernels put
   /// them.
-  kFailed,
-  /// As kFailed, but the kernels' result is unstable. The bodies have the poses and
-  /// velocities of the last completed interval.
-  kTruncated
+  kFailed
 };
 
 /// Moves a mechanism through `substep`, which it halves at least `halving_count` times; see
@@ -93,9 +90,5 @@ enum class IntegrationResult : uint8_t {
 [[nodiscard]] IntegrationResult integrate_mechanism(State& state, Workspace& workspace,
                                                     const MechanismView& view, int substep,
                                                     int& halving_count, int64_t& budget);
-
-/// Replaces integrate_mechanism() in the substeps after a failure. Returns kFailed or kTruncated.
-[[nodiscard]] IntegrationResult continue_fallback(State& state, Workspace& workspace,
-                                                  const MechanismView& view);
 
 }  // namespace tickarena::physics

@@ -304,7 +304,7 @@ MechanismView MechanismSolver::get_view(const Mechanism& mechanism) {
 
 void MechanismSolver::begin_substep(const State& state, Workspace& workspace) {
   for (const Mechanism& mechanism : mechanisms_) {
-    if (!mechanism.is_abandoned || mechanism.checks_fallback) {
+    if (!mechanism.is_abandoned) {
       load_substep(state, workspace, get_view(mechanism));
     }
   }
@@ -312,17 +312,12 @@ void MechanismSolver::begin_substep(const State& state, Workspace& workspace) {
 
 void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int substep) {
   for (Mechanism& mechanism : mechanisms_) {
-    if (mechanism.is_abandoned && !mechanism.checks_fallback) {
+    if (mechanism.is_abandoned) {
       continue;
     }
     const MechanismView view = get_view(mechanism);
     for (MechanismBody& body : view.bodies) {
       body.fallback_displacement = workspace.solver_bodies[body.index].displacement;
-    }
-    if (mechanism.checks_fallback) {
-      mechanism.is_truncated =
-          continue_fallback(state, workspace, view) == IntegrationResult::kTruncated;
-      continue;
     }
     for (MechanismRow& row : view.rows) {
       if (row.source.kind == RowKind::kNormal && substep != 0 &&
@@ -335,9 +330,7 @@ void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int su
     const int64_t previous_budget = mechanism.budget;
     const IntegrationResult result = integrate_mechanism(state, workspace, view, substep,
                                                          mechanism.halving_count, mechanism.budget);
-    mechanism.is_truncated = result == IntegrationResult::kTruncated;
-    mechanism.is_abandoned = result == IntegrationResult::kFailed || mechanism.is_truncated;
-    mechanism.checks_fallback = mechanism.is_abandoned && substep != 0;
+    mechanism.is_abandoned = result == IntegrationResult::kFailed;
     mechanism.is_exact = result == IntegrationResult::kExact;
     workspace.island_table.get_island(mechanism.root).work.mechanism +=
         narrow(previous_budget - mechanism.budget);
@@ -351,7 +344,7 @@ void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int su
 void MechanismSolver::store_velocities(const State& state, Workspace& workspace) {
   for (const Mechanism& mechanism : mechanisms_) {
     const MechanismView view = get_view(mechanism);
-    if (!mechanism.is_abandoned || mechanism.is_truncated) {
+    if (!mechanism.is_abandoned) {
       for (const MechanismBody& body : view.bodies) {
         workspace.solver_bodies[body.index].velocity = body.final_velocity;
       }

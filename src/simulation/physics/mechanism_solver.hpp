@@ -47,10 +47,6 @@ class MechanismSolver {
     /// It has jammed or exceeded its budget, so the kernels' results stand for the rest of the
     /// step.
     bool is_abandoned = false;
-    /// It was abandoned after its first substep; see continue_fallback().
-    bool checks_fallback = false;
-    /// The result of this substep is IntegrationResult::kTruncated.
-    bool is_truncated = false;
     /// The last substep has IntegrationResult::kExact.
     bool is_exact = false;
     /// How often the last substep was halved.
