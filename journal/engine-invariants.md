@@ -48,7 +48,54 @@ linkage instead of one link left none. Gaps of 1,500 struck chains, in m, as med
 
 Treating springs as part of a clamped linkage changed none of those three. The guard can remove only kinetic energy, so what remains is
 the work of position corrections against gravity and springs. Rewinding positions would make the bound strict, but would leave a joint open
-for good, so it was not built. The next attempt should bound the correction speeds of an island by the energy that it has.
+for good, so it was not built.
+
+### Limiting the work of corrections (not merged)
+
+The two changes below reduced the failures among 5,400 fresh linkages from 6 to 2. That is not a bound, so the engine is unchanged and E4 stays open.
+
+**Cause.** In the four traced seeds, a joint first opens by 9 to 30 cm. `MechanismSolver` then closes it, and that correction does work against
+springs (100195, 320179) or gravity (310643, 320336). The excess exceeds the kinetic energy, so the guard zeroes the velocities and discards
+the remainder in every step. Leverage amplifies it: in 320179, closing 7 mm moved a body 63 cm in one step. Joints open in two ways:
+
+- The island has more than 8 contacts plus one per joint, so only the kernels solve it (100195, 311296, 320336).
+- The exact integration fails, usually by exhausting its budget, and the kernels' fallback is unstable (310643, 311580, 320179).
+  In 311580, a failure in the last substep opened a closed joint by 63 cm.
+
+**Changes.**
+
+- *Work limit.* Before each interval, estimate the work of the corrections as the sum of reduced mass times last impulse times correction speed.
+  Scale the speeds above 2 mm/s so that the work per substep is at most 2^-5 of the kinetic energy, plus that of lifting every body at 2 cm/s.
+- *Truncation.* If the fallback changes a joint's error by over 5 mm, keep the poses and velocities of the last exact interval.
+- *Final variant.* The fraction is 2^-7. Truncation also applies if the fallback doubles the kinetic energy, and in the remaining substeps of the step.
+  It requires a completed first substep, a static body and no kinematic one.
+
+Regained energy in 120 steps, in percent. The variants were tuned on these seeds, and the scenes are chaotic:
+
+| Seed | 100195 | 310643 | 311296 | 311580 | 320179 | 320336 |
+|---|---|---|---|---|---|---|
+| Unchanged | 8.1 | 20 | 3.9 | 2.7 | 106 | 2.3 |
+| Work limit | 0.05 | 2.5 | 0.49 | 0.03 | 1.7 | 0.02 |
+| Work limit, 600 steps | 0.13 | 8.7 | 1.6 | 0.03 | 14 | 0.08 |
+| Truncation | 8.1 | 0.07 | 3.9 | 0.18 | 42 | 0.12 |
+| Both | 0.05 | 0.05 | 0.49 | 0.09 | 5.1 | 0.03 |
+| Final variant | 0.05 | 0.08 | 0.28 | 0.09 | 0.00 | 0.01 |
+
+The failures among 1,800 fresh seeds from each of 400000, 410000 and 420000:
+
+| Seed | 401775 | 410480 | 411631 | 411710 | 420282 | 420407 |
+|---|---|---|---|---|---|---|
+| Unchanged | 7.6 | 2.9 | 2.5 | 2.1 | 2.3 | 3.2 |
+| Final variant | 5.3 | < 1 | < 1 | 2.1 | < 1 | < 1 |
+
+The final variant passed `physics_test` and `world_test`. With it, a loaded hinge that is 9 cm open takes almost 4 s to close. Its CPU cost was not measured.
+
+**What remains.** Both failures come mainly from the kernels' corrections, which the work limit does not cover. In 401775, which has no gravity, they close
+gaps of up to 45 cm against springs; the exact solver takes no joint that is over 10 cm open. In 411710, they lift an island of 4 joints and 60 contacts in one step.
+So E4 requires neither gravity nor 9 links.
+
+A limit on speed also only delays the gain, as the row of 600 steps shows: closing a loaded joint at rest must add potential energy. A strict bound
+must therefore prevent the opening or leave the joint open. The next attempt should start with the two causes of opening.
 
 ## Ejection
 
