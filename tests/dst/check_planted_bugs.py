@@ -33,6 +33,8 @@ class PlantedBug:
     schedule: str = ""
     # The library that is compiled with the bug. Empty: the one that has `path`.
     library_directory: str = ""
+    # Shortens the search for a rare report. Lower seeds are tried last.
+    first_seed: int = 1
 
 
 PLANTED_BUGS = [
@@ -146,12 +148,30 @@ PLANTED_BUGS = [
         "catch_up",
     ),
     PlantedBug(
+        "keep_abandoned_frames",
+        ("identical",),
+        "src/roles/router/arena_feed.cpp",
+        "    start_generation(generation);",
+        "generation_ = generation; subscriptions_.start_generation(generation);"
+        "relay_.start_generation(generation);",
+        "forced_recovery",
+    ),
+    PlantedBug(
+        "hide_generation_from_viewers",
+        ("identical",),
+        "src/roles/router/arena_feed.cpp",
+        "publish(StreamStart{generation_});",
+        "publish(StreamStart{});",
+        "forced_recovery",
+    ),
+    PlantedBug(
         "ignore_log_generation",
         ("identical",),
         "src/roles/sequencer/leadership/leader_context.hpp",
         "return state.get_table().get_served_generation({raft::get_generation(term)});",
         "return {};",
         "forced_recovery",
+        first_seed=900,
     ),
     PlantedBug(
         "certify_old_disk",
@@ -217,7 +237,7 @@ def find_report(bug, executable, batch_size):
     command = [executable, f"--count={batch_size}", f"--max-failures={batch_size}"]
     if bug.schedule:
         command.append(f"--schedule={bug.schedule}")
-    for seed in range(1, SEED_COUNT, batch_size):
+    for seed in sorted(range(1, SEED_COUNT, batch_size), key=lambda seed: seed < bug.first_seed):
         output = subprocess.run(
             [*command, f"--seed={seed}"],
             capture_output=True,
