@@ -244,8 +244,8 @@ class ReplacedRestoreTest(RecordTest):
         next_name = f"{self.arena_id}.start.2"
         self.assertIn(encode_field(NEXT_BLOB_NAME, next_name.encode()), description)
 
-    async def check_changed_ids(self, expected_ids):
-        summary = await self.check_command("restore", self.backup_directory)
+    async def check_changed_ids(self, expected_ids, *options):
+        summary = await self.check_command("restore", self.backup_directory, *options)
         self.assertEqual([change["old_id"] for change in summary["changed_ids"]], expected_ids)
 
     async def test_blob_name_is_not_reused_for_other_content(self):
@@ -268,7 +268,7 @@ class ReplacedRestoreTest(RecordTest):
 
     async def test_id_is_kept_if_the_stored_blobs_match_files_without_digests(self):
         await self.upload_unfinished_copy(has_same_scene=True, has_digests=False)
-        await self.check_changed_ids([])
+        await self.check_changed_ids([], "--attest-complete")
 
 
 class TrialCopyWithoutRevisionTest(RecordTest):
