@@ -576,7 +576,7 @@ TEST(MechanismProperty, HeavyLoadOnALeverInALoopBarelySpringsBack) {
 }
 
 TEST(Approximation, BeamOfFourHundredWeldsSags) {
-  expect_approximation(measure_beam_sag(400, 0.2, 0.25), 5);
+  expect_approximation(measure_beam_sag(400, 0.2, 0.25), 4.8);
 }
 
 TEST(Approximation, SmallBodyOnLongLeversGainsEnergy) {

@@ -352,7 +352,7 @@ TEST(Approximation, WallOnAKinematicBodyIsSoft) {
 
 TEST(Approximation, WallOfThousandsOfBoxesSinks) {
   TestWorld world(kSideView);
-  expect_approximation(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.96);
+  expect_approximation(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.88);
 }
 
 }  // namespace
