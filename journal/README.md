@@ -101,6 +101,7 @@ release 0.2.0 that failed its checks and was not merged.
 
 ## Operations and checks
 
+- [test-scheduler](test-scheduler.md): running every check at once.
 - [local-cluster](local-cluster.md): starting real processes without leaks or port races.
 - [metrics](metrics.md): recording metrics, logging and the proxy.
 - [load-benchmark](load-benchmark.md): a benchmark that checks the promises while it times them.

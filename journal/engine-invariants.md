@@ -50,7 +50,7 @@ Treating springs as part of a clamped linkage changed none of those three. The g
 the work of position corrections against gravity and springs. Rewinding positions would make the bound strict, but would leave a joint open
 for good, so it was not built.
 
-### Limiting the work of corrections (not merged)
+### Limiting the work of corrections (rejected; commit 4efd9ca9)
 
 The two changes below reduced the failures among 5,400 fresh linkages from 6 to 2. That is not a bound, so the engine is unchanged and E4 stays open.
 

@@ -1,0 +1,24 @@
+# One scheduler for all checks
+
+## Problem
+
+`.ci/run` took 46 minutes on 32 cores. Eleven suites ran in sequence although their tests mostly wait, the sanitizers' tests came last,
+and the first failing suite hid the others. Running [groups of suites](unmerged/concurrent-suites.md) was limited by shared ports.
+
+## Decision
+
+`tests/runner` runs a graph of jobs. Namespaces remove the conflicts over ports, `/dev/shm` and leftover processes. Tests with deadlines are pinned to
+cores that no other such test uses, and everything else has idle priority on all cores. CTest was not used, because it has no priority classes and
+cannot add tests that a build in the same run reveals.
+
+A fresh clone took 18.6 minutes and 502 CPU minutes on 32 cores, with partly filled caches and beside one other build. All real-process tests of the
+release build had ended after about five minutes, so computation is now the limit. Without its cache, clang-tidy alone takes 159 CPU minutes for 596 sources.
+
+## What failed
+
+- One job per test class: regression tests that share a class expect a new cluster each, and timed out.
+- One queue for all idle-priority jobs: a sweep that waited for 16 cores blocked 1,500 single-core jobs, while others in their serial phase held
+  cores that they did not use. Single-core jobs now have their own queue.
+- One process per instruction set for the pinned runs: at `-O0` it took over ten CPU minutes, which bounded the whole run. They now have 16 shards.
+- Idle priority has no effect between Linux autogroups, so jobs get a process group but no `setsid`.
+- ccache cannot share unity sources between checkouts while `__FILE__` is absolute. With `-fmacro-prefix-map` and ccache's `base_dir`, a second checkout builds in 26 s.
