@@ -511,12 +511,16 @@ test("a failed request of a program has its error code and line number", async (
   assert.match(await runProgram(page, source), /^not_found\nLine 2.*no such arena/s);
 });
 
-test(
-  "a program imports a name under an alias",
-  { todo: "The code panel ignores import statements" },
-  async (t) => {
-    const source = `import { SHAPES as shapes } from "tickarena";
+test("a program imports a name under an alias", async (t) => {
+  const source = `import { SHAPES as shapes } from "tickarena";
     console.log(shapes[0]);`;
-    assert.equal(await runProgram(await openCodePanel(t), source), "circle\nFinished.");
-  },
-);
+  assert.equal(await runProgram(await openCodePanel(t), source), "circle\nFinished.");
+});
+
+test("an import that the code panel lacks is named when it is used", async (t) => {
+  const source = `import * as sdk from "tickarena"; import { Api } from "tickarena";
+    console.log(sdk.TICKS_PER_SECOND);
+    new Api();`;
+  const output = await runProgram(await openCodePanel(t), source);
+  assert.match(output, /^60\nLine 3.*Api is not available in the code panel/s);
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { createHmac, randomBytes } from "node:crypto";
-import { appendFile, rm } from "node:fs/promises";
+import { appendFile, readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
@@ -30,6 +30,19 @@ function signToken(claims, key) {
     .join(".");
   return `${text}.${createHmac("sha256", key).update(text).digest("base64url")}`;
 }
+
+test("a student whose sign-in token has a name is not asked for one", async (t) => {
+  const { cluster, openPage } = await startClusterAndProfile(t);
+  const { id } = await cluster.createArena({ kind: "empty" });
+  const key = (await readFile(join(cluster.directory, "token.key"), "utf8")).trim();
+  const { aud, exp } = JSON.parse(
+    Buffer.from(cluster.api.endpoint.token.split(".")[1], "base64url"),
+  );
+  const token = signToken({ aud, exp, role: "student", sub: "s-1", name: "Zoë", arena: id }, key);
+  const page = await openPage(`${cluster.url}/#token=${token}`);
+  await waitForStatus(page, "Live");
+  assert.equal(await page.evaluate(() => arena.participantName), "Zoë");
+});
 
 test("a tab with a valid link replaces an identity whose key was deleted", async (t) => {
   const { cluster, openPage } = await startClusterAndProfile(t);

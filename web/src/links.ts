@@ -50,14 +50,15 @@ export function readPageLink(): PageLink | undefined {
   parameters.set("token", token);
   const url = `${PAGE_URL}#${parameters}`;
   const link = parseLink(url);
-  const { role, arenaId } = readTokenClaims(token);
+  const { role, arenaId, linkId, name: tokenName } = readTokenClaims(token);
   if (link.arenaId !== undefined && canTeach(role)) {
     parameters.delete("token");
     parameters.set("arena", String(link.arenaId));
     history.replaceState({ token }, "", `#${parameters}`);
   }
   const replayTick = parameters.has("replay") ? Number(parameters.get("replay")) || 0 : undefined;
-  const name = parameters.get("name")?.replace(/^\s+$/, "");
+  // The gateway lets no other name replace that of a sign-in token.
+  const name = (!linkId && tokenName) || parameters.get("name")?.replace(/^\s+$/, "");
   return { ...link, url, role, isAccount: arenaId === undefined, replayTick, name };
 }
 

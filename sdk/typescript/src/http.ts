@@ -17,6 +17,7 @@ export interface TokenClaims {
   role: Role;
   arenaId?: number;
   subject?: string;
+  name?: string;
   /** The share link that the token is, or came from. */
   linkId?: number;
 }
@@ -80,13 +81,15 @@ export function readTokenClaims(token: string): TokenClaims {
       .exec(token)![1]
       .replaceAll("-", "+")
       .replaceAll("_", "/");
-    const claims = JSON.parse(atob(payload)) as {
+    const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
+    const { role, arena, sub, name, link } = JSON.parse(new TextDecoder().decode(bytes)) as {
       role: Role;
       arena?: number;
       sub?: string;
+      name?: string;
       link?: number;
     };
-    return { role: claims.role, arenaId: claims.arena, subject: claims.sub, linkId: claims.link };
+    return { role, arenaId: arena, subject: sub, name, linkId: link };
   } catch {
     throw new TickarenaError("unauthenticated", "token is not a JSON Web Token");
   }

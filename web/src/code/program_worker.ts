@@ -135,13 +135,21 @@ async function runProgram(view: ViewCopy): Promise<void> {
   output.replaceConsole();
   // With joinArena() and `process`, a program for Node.js runs unchanged.
   const joinArena = () => Promise.resolve(arena?.createClient());
-  Object.assign(self, { arena, joinArena, process: { argv: [] } });
-  Object.assign(self, { BODY_COLUMN_COUNT, BodyColumn, TICKS_PER_SECOND });
-  Object.assign(self, { BODY_KINDS, JOINT_KINDS, SHAPES, TickarenaError });
+  const sdkExports = {
+    BODY_COLUMN_COUNT,
+    BODY_KINDS,
+    BodyColumn,
+    joinArena,
+    JOINT_KINDS,
+    SHAPES,
+    TickarenaError,
+    TICKS_PER_SECOND,
+  };
+  Object.assign(self, sdkExports, { arena, process: { argv: [] } });
   Object.assign(crypto, { randomUUID: generateUuid });
   trackTimers();
   listStoresAsEmpty();
-  await compileProgram(source)();
+  await compileProgram(source, sdkExports)();
   hasReturned = true;
 }
 
