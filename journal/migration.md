@@ -42,6 +42,12 @@ Three cases have no proof, and a second reader accepted the arguments. The opera
 
 Preserving is necessary because the confirmed cluster truncates logs and deletes unreferenced blobs. Hard links make it cost only the WAL.
 
+## The only intact copy of a blob
+
+The first version used any intact copy from a confirmed directory. A diverged clone shares its arenas' history ids, so its scene then
+replaced the damaged one on all members, which 0.3.0 had prevented. Old logs have no digests, but a damaged file usually keeps either
+its checksum or its content, and each proves a copy. Without that proof, a copy is withheld until the operator attests it.
+
 ## Wrong guesses
 
 - That only backups without a manifest need an origin. A later release's backup of an upgraded cluster has the same sequential ids.

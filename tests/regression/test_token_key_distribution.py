@@ -231,6 +231,36 @@ class MissedRotationTest(RotationTest):
         self.wait_for_acceptance(GATEWAYS[0])
 
 
+class RestoredDeletionTest(RotationTest):
+    def check_restore(self, outdated_index):
+        """One host keeps the deleted key, as the first of its file, while all data is lost."""
+        outdated_id = GATEWAYS[outdated_index]
+        current_ids = [node_id for node_id in GATEWAYS if node_id != outdated_id]
+        self.install_keys(GATEWAYS, self.old_key + self.new_key)
+        self.start_cluster()
+        old_token_options = "--token", self.get_client_options()[-1]
+        self.change_key("delete", self.old_key).check_returncode()
+        self.install_keys(current_ids, self.new_key)
+        self.reload_nodes(ROUTERS + GATEWAYS)
+        self.wait_for_acceptance(current_ids[0])
+        self.run_command("backup", self.directory / "backup").check_returncode()
+        self.kill_nodes(list(self.processes))
+        shutil.rmtree(self.directory / "state")
+        self.start_cluster()
+        result = self.run_command("restore", self.directory / "backup")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.wait_for_refusal(outdated_id, "was deleted", *old_token_options)
+        self.restart_nodes([outdated_id])
+        self.wait_for_refusal(outdated_id, "was deleted")
+        self.wait_for_acceptance(current_ids[0])
+
+    def test_first_host_that_missed_a_deletion_refuses_the_key_after_a_restore(self):
+        self.check_restore(outdated_index=0)
+
+    def test_last_host_that_missed_a_deletion_refuses_the_key_after_a_restore(self):
+        self.check_restore(outdated_index=2)
+
+
 class LocalClusterTest(DeploymentTest):
     """`up` owns its directory, so it registers the keys of its file."""
 

@@ -580,12 +580,14 @@ class CommandLine {
         .add_option("--missing-node", migrate_.missing_node_ids,
                     "Sequencers that will start on an empty directory")
         ->delimiter(',');
+    command.add_flag("--attest-blobs", migrate_.are_blobs_attested,
+                     "Repair lost blobs from copies whose origin is unproven");
     command.add_option("--confirm", migrate_.confirmation_code,
                        "The printed code; without it, only report the plan and the risk");
     command
         .add_option("--write-inventory", migrate_.inventory_directory,
                     "Only write this host's inventory files into this directory")
-        ->excludes("--inventory", "--missing-node", "--confirm");
+        ->excludes("--inventory", "--missing-node", "--attest-blobs", "--confirm");
     add_json_flag(command);
   }
 

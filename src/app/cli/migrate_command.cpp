@@ -42,7 +42,8 @@ Json describe_directory(const pb::DirectoryInventory& inventory, const Directory
                       {"matching_nodes", Json::array()},
                       {"newest_arena", nullptr},
                       {"removed_blobs", Json::array()},
-                      {"restored_blobs", Json::array()}};
+                      {"restored_blobs", Json::array()},
+                      {"withheld_blobs", Json::array()}};
   if (newest_arena != nullptr) {
     description["newest_arena"] =
         fmt::format("{:%F} {}: {}", fmt::gmtime(newest_arena->created_at_unix_s()),
@@ -57,6 +58,9 @@ Json describe_directory(const pb::DirectoryInventory& inventory, const Directory
   for (const BlobKey& key : plan.restored_blobs) {
     description["restored_blobs"].push_back(key.name);
   }
+  for (const BlobKey& key : plan.withheld_blobs) {
+    description["withheld_blobs"].push_back(key.name);
+  }
   return description;
 }
 
@@ -67,6 +71,12 @@ void print_directories(const Json& directories) {
     for (const Json& name : directory.at("removed_blobs")) {
       fmt::print("Node {} replaces {} with another member's different copy.\n",
                  format_value(directory.at("node_id")), format_value(name));
+    }
+    for (const Json& name : directory.at("withheld_blobs")) {
+      fmt::print(
+          "Node {} quarantines its copy of the lost blob {}, which may be another cluster's. To "
+          "use it, add --attest-blobs.\n",
+          format_value(directory.at("node_id")), format_value(name));
     }
     for (const Json& name : directory.at("restored_blobs")) {
       fmt::print("Node {} takes the lost blob {} from its quarantine.\n",
@@ -133,7 +143,8 @@ Result<void> run_migrate(const MigrateOptions& options, bool prints_json) {
   for (const uint32_t node_id : options.missing_node_ids) {
     missing_node_ids.insert({node_id});
   }
-  const Result<MigrationPlan> plan = plan_migration(migration.get_inventories(), missing_node_ids);
+  const Result<MigrationPlan> plan =
+      plan_migration(migration.get_inventories(), missing_node_ids, options.are_blobs_attested);
   TICKARENA_RETURN_IF_ERROR(plan);
   Json directories = Json::array();
   for (const auto& [node_id, inventory] : migration.get_inventories()) {

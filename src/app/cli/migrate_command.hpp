@@ -15,6 +15,8 @@ struct MigrateOptions {
   /// Of the other hosts' sequencers.
   std::vector<std::string> inventory_files;
   std::vector<uint32_t> missing_node_ids;
+  /// The operator states that no directory has another cluster's or a clone's blobs.
+  bool are_blobs_attested = false;
   /// If set, the command only writes this host's inventories there.
   std::optional<std::string> inventory_directory;
   /// Without it, the command only prints the plan.

@@ -50,6 +50,15 @@ Result<void> preserve_and_remove_files(FileSystem& file_system, const MigrationP
   return sync_parent_directories(file_system, "", paths);
 }
 
+/// Copies the blob `key` into the unverified quarantine, durably.
+Result<void> copy_to_quarantine(FileSystem& file_system, const BlobKey& key) {
+  const std::string path = get_unverified_path(key);
+  TICKARENA_RETURN_IF_ERROR(read_blob_file(file_system, key).and_then([&](const Bytes& file) {
+    return replace_file(file_system, path, file);
+  }));
+  return sync_parent_directories(file_system, "", {path});
+}
+
 Result<void> migrate_blobs(FileSystem& file_system, const pb::DirectoryInventory& inventory,
                            const MigrationPlan& plan) {
   const DirectoryPlan& changes = plan.directories.at({inventory.node_id()});
@@ -57,6 +66,13 @@ Result<void> migrate_blobs(FileSystem& file_system, const pb::DirectoryInventory
   for (const auto* keys : {&changes.removed_blobs, &changes.restored_blobs}) {
     for (const BlobKey& key : *keys) {
       replaced_paths.push_back(fmt::format("{}/{}", get_blob_directory(key), key.name));
+    }
+  }
+  for (const BlobKey& key : changes.withheld_blobs) {
+    if (std::string path = fmt::format("{}/{}", get_blob_directory(key), key.name);
+        read_blob_file(file_system, key)) {
+      TICKARENA_RETURN_IF_ERROR(copy_to_quarantine(file_system, key));
+      replaced_paths.push_back(std::move(path));
     }
   }
   TICKARENA_RETURN_IF_ERROR(preserve_and_remove_files(file_system, plan, replaced_paths));

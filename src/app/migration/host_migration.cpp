@@ -101,7 +101,7 @@ Result<void> migrate_own_directories(const std::vector<NodeConfig>& sequencers) 
       empty_node_ids.insert(config.node_id);
     }
   }
-  return plan_migration(migration.get_inventories(), empty_node_ids)
+  return plan_migration(migration.get_inventories(), empty_node_ids, /*are_blobs_attested=*/true)
       .and_then([&](const MigrationPlan& plan) { return migration.migrate_directories(plan); });
 }
 

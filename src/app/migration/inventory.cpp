@@ -81,11 +81,21 @@ Result<void> describe_arenas(FileSystem& file_system, PartitionId partition_id,
       names.push_back(*name);
     }
     for (const std::string& name : names) {
-      if (const Result<Bytes> content = partition.read_frame(name).and_then(decompress_blob)) {
+      const BlobKey key = make_blob_key(partition_id, name);
+      const Result<Bytes> frame = partition.read_frame(name);
+      if (const Result<Bytes> content = frame.and_then(decompress_blob)) {
         (*inventory.mutable_blob_digests())[name] = hash_bytes(*content);
-      } else if (!is_recomputable_blob(name) &&
-                 (get_generation(log.get_last().term) == 0 ||
-                  find_inherited_generation(file_system, make_blob_key(partition_id, name)))) {
+        (*inventory.mutable_blob_checksums())[name] =
+            get_stored_checksum(encode_blob_file(key, *frame));
+        continue;
+      }
+      if (is_recomputable_blob(name)) {
+        continue;
+      }
+      const std::vector<uint64_t> checksums = list_possible_checksums(file_system, key);
+      (*inventory.mutable_unreadable_blobs())[name].mutable_possible_checksums()->Assign(
+          checksums.begin(), checksums.end());
+      if (get_generation(log.get_last().term) == 0 || find_inherited_generation(file_system, key)) {
         inventory.add_missing_blob_names(name);
       }
     }
@@ -109,8 +119,9 @@ Result<void> describe_unverified_blobs(FileSystem& file_system, PartitionId part
     names.insert(path.substr(path.rfind('/') + 1));
   }
   for (const std::string& name : names) {
-    if (read_unverified_file(file_system, inventory, make_blob_key(partition_id, name))) {
-      inventory.add_unverified_blob_names(name);
+    if (const Result<Bytes> file =
+            read_unverified_file(file_system, inventory, make_blob_key(partition_id, name))) {
+      (*inventory.mutable_unverified_blob_checksums())[name] = get_stored_checksum(*file);
     }
   }
   return {};
@@ -162,8 +173,9 @@ Result<pb::DirectoryInventory> take_inventory(FileSystem& file_system, const Nod
   return inventory;
 }
 
-std::string get_unverified_directory(PartitionId partition_id) {
-  return get_quarantine_root(partition_id) + "/unverified";
+std::string get_unverified_path(const BlobKey& key) {
+  return fmt::format("{}/unverified/{}/{}", get_quarantine_root(key.partition_id), key.shard,
+                     key.name);
 }
 
 Result<Bytes> read_unverified_file(FileSystem& file_system, const pb::LogInventory& log,
@@ -174,9 +186,7 @@ Result<Bytes> read_unverified_file(FileSystem& file_system, const pb::LogInvento
           read_quarantined_file(file_system, key, get_generation(Term{log.last().term()}))) {
     return file;
   }
-  Result<Bytes> file = read_file(
-      file_system,
-      fmt::format("{}/{}/{}", get_unverified_directory(key.partition_id), key.shard, key.name));
+  Result<Bytes> file = read_file(file_system, get_unverified_path(key));
   TICKARENA_RETURN_IF_ERROR(file);
   TICKARENA_RETURN_IF_ERROR(decode_blob_file(key, *file));
   return file;

@@ -19,10 +19,10 @@ inline constexpr const char* kMigrationNoncePath = "migration-nonce";
 Result<pb::DirectoryInventory> take_inventory(FileSystem& file_system, const NodeConfig& config,
                                               uint64_t random);
 
-/// Returns the file of one of LogInventory.unverified_blob_names.
+/// Returns the file of one of LogInventory.unverified_blob_checksums.
 Result<Bytes> read_unverified_file(FileSystem& file_system, const pb::LogInventory& log,
                                    const BlobKey& key);
-[[nodiscard]] std::string get_unverified_directory(PartitionId partition_id);
+[[nodiscard]] std::string get_unverified_path(const BlobKey& key);
 
 /// Returns the content of an inventory file, which has a checksum.
 [[nodiscard]] Bytes encode_inventory(const pb::DirectoryInventory& inventory);

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 
+#include "app/migration/blob_plan.hpp"
 #include "app/migration/log_comparison.hpp"
-#include "app/offline/replayed_partition.hpp"
 #include "base/hash.hpp"
+#include "log/consensus/raft_log.hpp"
 
 namespace tickarena {
 namespace {
@@ -17,14 +18,6 @@ using raft::NodeSet;
 constexpr std::string_view kRemedy =
     "omit each directory that is foreign or outdated, and name its node with --missing-node; if "
     "that is a majority, see `tickarena log force-recovery` after the migration";
-
-struct MemberLog {
-  NodeId node_id;
-  const pb::LogInventory* log;
-};
-
-/// The logs of one partition, the best one first. Never empty.
-using MemberLogs = std::vector<MemberLog>;
 
 uint64_t hash_inventories(const Inventories& inventories) {
   std::string text;
@@ -40,19 +33,6 @@ uint64_t hash_inventories(const Inventories& inventories) {
     }
   }
   return hash_bytes(text);
-}
-
-/// Returns the digest of `name` in the latest committed state, or the most frequent of several.
-uint64_t select_blob_digest(const MemberLogs& members, const std::string& name) {
-  std::map<uint64_t, std::pair<raft::Position, int>> ranks;
-  for (const auto& [node_id, log] : members) {
-    if (const auto digest = log->blob_digests().find(name); digest != log->blob_digests().end()) {
-      auto& [position, copy_count] = ranks[digest->second];
-      position = std::max(position, decode(log->applied()));
-      ++copy_count;
-    }
-  }
-  return std::ranges::max_element(ranks, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
 class MigrationPlanner {
@@ -75,7 +55,7 @@ class MigrationPlanner {
     }
   }
 
-  Result<MigrationPlan> make_plan(const NodeSet& missing_node_ids) {
+  Result<MigrationPlan> make_plan(const NodeSet& missing_node_ids, bool are_blobs_attested) {
     TICKARENA_RETURN_IF_ERROR(choose_history_id());
     for (const auto& [partition_id, members] : partitions_) {
       TICKARENA_RETURN_IF_ERROR(compare_members(partition_id, members));
@@ -84,7 +64,7 @@ class MigrationPlanner {
     for (const auto& [partition_id, members] : partitions_) {
       TICKARENA_RETURN_IF_ERROR(check_commits(partition_id, members[0]));
       TICKARENA_RETURN_IF_ERROR(check_recorded_upgrade(partition_id, members));
-      plan_blobs(partition_id, members);
+      plan_blobs(inventories_, partition_id, members, are_blobs_attested, plan_);
       plan_creation(partition_id, members);
     }
     return std::move(plan_);
@@ -243,35 +223,6 @@ class MigrationPlanner {
     return {};
   }
 
-  void plan_blobs(PartitionId partition_id, MemberLogs members) {
-    const pb::LogInventory& best_log = *members[0].log;
-    // Another log or generation uses the same names for other content.
-    std::erase_if(members, [&](const MemberLog& member) {
-      return member.log->log_id() != best_log.log_id() ||
-             get_generation(Term{member.log->last().term()}) !=
-                 get_generation(Term{best_log.last().term()});
-    });
-    std::set<std::string> lost_names(best_log.missing_blob_names().begin(),
-                                     best_log.missing_blob_names().end());
-    for (const auto& [node_id, log] : members) {
-      for (const auto& [name, digest] : log->blob_digests()) {
-        lost_names.erase(name);
-        if (inventories_.at(node_id).needs_migration() &&
-            digest != select_blob_digest(members, name)) {
-          plan_.directories[node_id].removed_blobs.insert(make_blob_key(partition_id, name));
-        }
-      }
-    }
-    for (const auto& [node_id, log] : members) {
-      for (const std::string& name : log->unverified_blob_names()) {
-        if (lost_names.erase(name) != 0) {
-          plan_.directories[node_id].restored_blobs.insert(make_blob_key(partition_id, name));
-          plan_.has_changes = true;
-        }
-      }
-    }
-  }
-
   void plan_creation(PartitionId partition_id, const MemberLogs& members) {
     if (std::ranges::any_of(members, [](const MemberLog& member) {
           return member.log->committed().index() != 0;
@@ -309,8 +260,8 @@ class MigrationPlanner {
 }  // namespace
 
 Result<MigrationPlan> plan_migration(const Inventories& inventories,
-                                     const NodeSet& missing_node_ids) {
-  return MigrationPlanner(inventories).make_plan(missing_node_ids);
+                                     const NodeSet& missing_node_ids, bool are_blobs_attested) {
+  return MigrationPlanner(inventories).make_plan(missing_node_ids, are_blobs_attested);
 }
 
 }  // namespace tickarena

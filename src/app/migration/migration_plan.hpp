@@ -17,6 +17,8 @@ struct DirectoryPlan {
   std::set<BlobKey> removed_blobs;
   /// Blobs that no member has, except in this directory's unverified quarantine.
   std::set<BlobKey> restored_blobs;
+  /// Copies of lost blobs that may be another cluster's. They go to, or stay in, that quarantine.
+  std::set<BlobKey> withheld_blobs;
   /// The initial voters of each partition that an earlier release left without a first entry.
   std::map<PartitionId, raft::NodeSet> unfinished_creations;
 };
@@ -36,7 +38,9 @@ struct MigrationPlan {
 ///
 /// Fails with kConflict if the directories cannot be those of one cluster, and with
 /// kInvalidArgument unless each member has a directory with data or is in `missing_node_ids`.
+/// With `are_blobs_attested`, no blob is withheld.
 Result<MigrationPlan> plan_migration(const Inventories& inventories,
-                                     const raft::NodeSet& missing_node_ids);
+                                     const raft::NodeSet& missing_node_ids,
+                                     bool are_blobs_attested = false);
 
 }  // namespace tickarena

@@ -62,6 +62,26 @@ Result<ByteView> decode_blob_file(const BlobKey& key, ByteView file) {
   return content_reader.get_remaining();
 }
 
+uint64_t get_stored_checksum(ByteView file) {
+  ByteReader reader(file);
+  static_cast<void>(reader.read_bytes(file.size() - sizeof(uint64_t)));
+  return reader.read<uint64_t>();
+}
+
+std::vector<uint64_t> list_possible_checksums(FileSystem& file_system, const BlobKey& key) {
+  const Result<Bytes> file = read_file(file_system, get_path(key));
+  if (!file) {
+    return {};
+  }
+  std::vector checksums{get_stored_checksum(*file)};
+  for (size_t trailer_size = 0; trailer_size <= std::min(sizeof(uint64_t), file->size());
+       ++trailer_size) {
+    checksums.push_back(
+        compute_checksum(key, ByteView(*file).substr(0, file->size() - trailer_size)));
+  }
+  return checksums;
+}
+
 Result<Bytes> read_blob_file(FileSystem& file_system, const BlobKey& key, OpenMode mode) {
   Result<Bytes> content = read_file(file_system, get_path(key), mode);
   TICKARENA_RETURN_IF_ERROR(content);

@@ -31,6 +31,14 @@ struct BlobKey {
 /// intact file has an unknown version.
 Result<ByteView> decode_blob_file(const BlobKey& key, ByteView file);
 
+/// Returns the checksum that `file` stores, without verifying it.
+[[nodiscard]] uint64_t get_stored_checksum(ByteView file);
+
+/// Returns the checksums that the damaged file of `key` may have had, or none if it cannot be read.
+/// They include the original one unless both the content and the checksum are damaged. Blocks.
+[[nodiscard]] std::vector<uint64_t> list_possible_checksums(FileSystem& file_system,
+                                                            const BlobKey& key);
+
 /// Returns the whole verified file of `key`. Blocks.
 Result<Bytes> read_blob_file(FileSystem& file_system, const BlobKey& key,
                              OpenMode mode = OpenMode::kExisting);

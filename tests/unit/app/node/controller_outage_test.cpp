@@ -3,6 +3,7 @@
 
 #include "classroom_cluster.hpp"
 #include "history/records/owner_homes.hpp"
+#include "net/http_client.hpp"
 
 namespace tickarena {
 namespace {
@@ -32,8 +33,31 @@ class ControllerOutage : public testing::Test, private ClusterObserver {
     test_.simulation.run_for(60s);
   }
 
-  /// Returns an owner for each home partition that has a leader.
-  std::vector<std::string> list_served_owners() {
+  /// Leaves the controller's hosts without any other partition.
+  void drain_controller_hosts() {
+    auto& http_client = test_.client_machine.emplace<HttpClient>(test_.client_environment);
+    const std::string token = test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+    for (const int node_id : {1, 2}) {
+      http_client.send_request(test_.cluster.get_client_urls(NodeRole::kGateway).front(),
+                               {"POST",
+                                fmt::format("/v1/nodes/{}/drain", node_id),
+                                {{"Authorization", "Bearer " + token}}},
+                               20s, [](const Result<HttpResponse>& response) {
+                                 EXPECT_EQ(response.value().status, 200);
+                               });
+      test_.simulation.run_for(30s);
+    }
+  }
+
+  void start_controller() {
+    test_.cluster.start_all_nodes();
+    test_.simulation.run_for(5s);
+  }
+
+  std::vector<std::string> list_served_owners() { return list_owners(/*has_leader=*/true); }
+
+  /// Returns an owner for each home partition that has a leader, or for each that has none.
+  std::vector<std::string> list_owners(bool has_leader) {
     const int partition_count = test_.cluster.select_nodes(NodeRole::kGateway)[0]
                                     ->node->get_cluster()
                                     .get_map()
@@ -43,20 +67,23 @@ class ControllerOutage : public testing::Test, private ClusterObserver {
     for (int number = 0; std::ssize(home_ids) < partition_count; ++number) {
       const std::string owner = number == 0 ? "admin" : std::to_string(number);
       const PartitionId home_id = get_home_partition(get_owner_slot(owner), partition_count);
-      if (home_ids.insert(home_id).second && test_.cluster.find_leader(home_id) != nullptr) {
+      if (home_ids.insert(home_id).second &&
+          (test_.cluster.find_leader(home_id) != nullptr) == has_leader) {
         owners.push_back(owner);
       }
     }
     return owners;
   }
 
-  bool try_create_arena(const std::string& owner) {
+  bool try_create_arena(const std::string& owner) { return create_arena(owner).has_value(); }
+
+  Result<ArenaId> create_arena(const std::string& owner) {
     std::optional<Result<ArenaId>> result;
     api_.create_arena(test_.cluster.sign_token(Role::kAdmin, std::nullopt, owner), "arena",
                       R"({"kind": "empty"})",
                       [&](Result<ArenaId> response) { result = std::move(response); });
     test_.run_until([&] { return result.has_value(); });
-    return result->has_value();
+    return result.value();
   }
 
  private:
@@ -79,6 +106,28 @@ TEST_F(ControllerOutage, ArenaIsCreatedIfTheLoadEndedBeforeIt) {
   for (const std::string& owner : owners) {
     EXPECT_TRUE(try_create_arena(owner)) << owner;
   }
+}
+
+TEST_F(ControllerOutage, EveryOwnerCreatesAnArenaIfNoOtherPartitionIsDown) {
+  end_load();
+  drain_controller_hosts();
+  stop_controller();
+  const std::vector<std::string> owners = list_served_owners();
+  ASSERT_EQ(owners.size(), 24);
+  for (const std::string& owner : owners) {
+    EXPECT_TRUE(try_create_arena(owner)) << owner;
+  }
+}
+
+TEST_F(ControllerOutage, OwnerWhoseHomeIsDownTooCanRetryUntilItReturns) {
+  end_load();
+  stop_controller();
+  const std::string owner = list_owners(/*has_leader=*/false).at(0);
+  const Result<ArenaId> result = create_arena(owner);
+  ASSERT_FALSE(result);
+  EXPECT_TRUE(protocol::is_retryable(result.error().code)) << result.error().message;
+  start_controller();
+  EXPECT_TRUE(try_create_arena(owner));
 }
 
 /// A known issue: admission uses the loads in the controller's last map.
