@@ -20,9 +20,9 @@ way a zero force releases a drag without another command.
 ## The scene's bodies
 
 Version 4 stores the scene's first id. For an older state, `deduce_scene_bodies` answers only if the scene has names, an id from before the first
-reset remains, or exactly one range of ids fits the unowned bodies. In a fork before its first reset, that range must also contain a static
-body at the scene's position, because spawned bodies are unowned there too. Only a teacher who removed every body of the scene and rebuilt a wall to the
-bit could mislead it. Otherwise the answer is "unknown", and a plot ends at the reset and says so.
+reset remains, or the arena itself was reset and exactly one range of ids fits its unowned bodies. Each of these is a proof. Otherwise the answer is
+"unknown", and a plot ends at the reset and says so. The first version also accepted a range with a matching wall in a fork before its first reset.
+Spawned bodies are unowned there too, so a scene that a teacher had removed and spawned again was taken for the original.
 
 A replay could also observe the resets that it runs. That was rejected because an upgrade must give the same state with or without a checkpoint in between.
 

@@ -49,14 +49,16 @@ std::optional<BodyIdRange> deduce_scene_bodies(const frozen::world::WorldState& 
     // A reset would have removed this body.
     return BodyIdRange{{1}, count};
   }
-  // Until its first reset, a fork's unowned bodies include those that were spawned in its source.
-  const bool has_only_scene_bodies = state.counters.next_reset_tick != Tick{};
+  // Until its first reset, a fork's unowned bodies include those that were spawned in its source,
+  // which can be exact copies of the scene's.
+  if (state.counters.next_reset_tick == Tick{}) {
+    return std::nullopt;
+  }
   std::optional<BodyIdRange> range;
-  bool has_static_match = false;
   for (int64_t first_id = lowest_id; first_id > std::max<int64_t>(lowest_id - count, count);
        --first_id) {
     const auto scene_end = unowned_bodies.lower_bound(first_id + count);
-    if ((has_only_scene_bodies && scene_end != unowned_bodies.end()) ||
+    if (scene_end != unowned_bodies.end() ||
         !std::all_of(unowned_bodies.begin(), scene_end, [&](const auto& entry) {
           return matches_scene_body(entry.second, scene->bodies[entry.first - first_id]);
         })) {
@@ -66,11 +68,8 @@ std::optional<BodyIdRange> deduce_scene_bodies(const frozen::world::WorldState& 
       return std::nullopt;
     }
     range = {{static_cast<uint32_t>(first_id)}, count};
-    has_static_match = std::any_of(unowned_bodies.begin(), scene_end,
-                                   [](const auto& entry) { return is_static_body(entry.second); });
   }
-  // Spawned bodies often have the size of the scene's, but not the exact position of a wall.
-  return has_only_scene_bodies || has_static_match ? range : std::nullopt;
+  return range;
 }
 
 }  // namespace tickarena::world

@@ -72,5 +72,24 @@ TEST(SceneBodies, AreRecordedByTheNewestVersionAndRightOrUnknownInOlderOnes) {
   }
 }
 
+TEST(SceneBodies, SpawnedCopyOfAnOldSceneIsNotReportedInAFork) {
+  for (physics::EngineVersion version = 1; version < physics::kNewestEngineVersion; ++version) {
+    Scene scene{.engine_version = version,
+                .bounds = {physics::to_fixed(-50, -50), physics::to_fixed(50, 50)},
+                .bodies = {make_crate(-3), make_crate(-1)}};
+    scene.bodies[0].type = physics::BodyType::kStatic;
+    World world = World::create(encode_scene(scene)).value();
+    for (const Bytes& data :
+         {encode_command(ResetCommand{}), encode_command(RemoveBodyCommand{{3}}),
+          encode_command(RemoveBodyCommand{{4}}), encode_command(SpawnCommand{scene.bodies[0]}),
+          encode_command(SpawnCommand{scene.bodies[1]})}) {
+      world.run_tick(std::array{TickCommand{{1}, true, data}});
+    }
+    Bytes checkpoint;
+    world.save(checkpoint);
+    EXPECT_EQ(World::create(checkpoint).value().find_scene_bodies(), std::nullopt) << version;
+  }
+}
+
 }  // namespace
 }  // namespace tickarena::world
