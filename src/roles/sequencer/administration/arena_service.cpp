@@ -21,6 +21,8 @@ constexpr uint32_t kListedArenaCountMax = 1000;
 constexpr size_t kProposedBytesMax = size_t{8} << 20;
 /// Per partition. A further ticket is refused with kOverloaded.
 constexpr size_t kTicketCountMax = 16'384;
+/// Of one owner in one partition. No listing shows them, and an admin has no other quota.
+constexpr size_t kUnfinishedImportCountMax = 8;
 
 Result<void> check_size(std::string_view parameter, ByteView value, size_t minimum,
                         size_t maximum) {
@@ -143,6 +145,31 @@ bool can_use_wal_reserve(const pb::ArenaRequest& request) {
   return request.has_deletion() || change.has_home_fence() || change.has_completes_index();
 }
 
+/// Fails if `record` starts a further import of an owner who has kUnfinishedImportCountMax.
+Result<void> check_import_quota(const PartitionState& state, const pb::ArenaRecord& record) {
+  const pb::ArenaProperties& properties = record.properties();
+  // The restore of an imported arena has another key.
+  if (!properties.idempotency_key().starts_with("import-") ||
+      state.get_table().find_creation(properties)) {
+    return {};
+  }
+  std::vector<ArenaId> arena_ids;
+  for (const auto& [arena_id, arena] : state.get_arenas()) {
+    if (arena.missing_blob_count() != 0 && arena.properties().is_imported() &&
+        arena.properties().owner() == properties.owner()) {
+      arena_ids.push_back(arena_id);
+    }
+  }
+  if (arena_ids.size() >= kUnfinishedImportCountMax) {
+    return make_error(
+        ErrorCode::kLimitExceeded,
+        "owner={} has the maximum of {} unfinished imports; repeat one, or delete one "
+        "of the arenas [{}]",
+        properties.owner(), kUnfinishedImportCountMax, fmt::join(arena_ids, ", "));
+  }
+  return {};
+}
+
 /// Describes an archived arena, or an unfinished import or restore.
 Result<pb::ArenaResponse> inspect_unloaded_arena(const PartitionState& state, ArenaId arena_id) {
   std::optional<pb::ArenaDescription> summary = state.get_table().find_summary(arena_id);
@@ -257,6 +284,7 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   pb::SequencerEntry entry;
   context_.set_entry_header(entry);
   TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
+  TICKARENA_RETURN_IF_ERROR(check_import_quota(context_.state, entry.records(0).restored_record()));
   set_record_times(*entry.mutable_records(0));
   entry.set_deadline_ns(to_nanoseconds(context_.node.environment.get_time()));
   const size_t size_bytes = entry.ByteSizeLong();
