@@ -36,12 +36,16 @@ accumulate in an old pair, and a suspension closes up to 120 ticks at once. A ma
 
 The leader checks after deduplication, so the late copy of a saved command is ignored instead of refused. It checks before the
 rate limiter, so that an expired backlog costs no tokens, and again when the tick closes. The log is unchanged. A new message type, instead of a
-new protocol version, leaves other clients unaffected. It is three bytes longer in an arena of up to nine hours.
+new protocol version, leaves other clients unaffected. It is five bytes longer in an arena of up to nine hours.
 
-## Limits
+## Held arenas
 
-Ticks are the only clock. If the arena is held as long as the network holds the command, or the client sleeps with an unsent
-command, that command is still applied late in real time.
+With ticks as the only clock, a drive was applied 4 s late if the simulators were stopped for as long as the network held it. The expiry tick alone cannot
+tell such a command from a timely one, so the message also has the distance from its pair, `lifetime_ticks`. The leader knows when it closed that tick
+(`TickTimeline`, which stores only gaps) and when it opened the epoch. The later of the two bounds the pair's time on the leader's monotonic clock.
+Ending every epoch after a long hold would need no new field, but adds an open per student to an overloaded arena, and misses one that is merely slow.
+
+A client that sleeps with an unsent command still sends it after waking.
 
 ## Checks
 

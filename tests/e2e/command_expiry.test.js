@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import { joinArena } from "tickarena";
 import { createProfile, useClusterAndBrowser, waitForStatus } from "./browser.js";
@@ -46,6 +47,24 @@ for (const [tickCount, isApplied] of [
     assert.equal(x !== rover.x || y !== rover.y, isApplied);
   });
 }
+
+test("a late drive is refused although the arena was held during the outage", async (t) => {
+  const { teacher, proxy } = await startArena(t);
+  const student = await joinArena(proxy.link, { claimsRover: true });
+  t.after(() => student.close());
+  const isSimulator = (node) => node.name.startsWith("simulator");
+  proxy.isRefusing = true;
+  const deliverBytes = proxy.holdConnections();
+  const command = student.drive({ left: 3, right: 3, durationTicks: 60 });
+  fixture.cluster.signalNodes(isSimulator, "SIGSTOP");
+  await setTimeout(4000);
+  fixture.cluster.signalNodes(isSimulator, "SIGCONT");
+  await teacher.waitForTick(15);
+  await deliverBytes();
+  await teacher.waitForTick(30);
+  proxy.isRefusing = false;
+  assert.equal((await command).status, "refused");
+});
 
 test("a key that was pressed during an outage does not move the rover afterwards", async (t) => {
   const arena = await startArena(t);

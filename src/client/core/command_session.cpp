@@ -353,16 +353,19 @@ void CommandSession::record_tick_bound(std::optional<TickBound> bound) {
   }
 }
 
-Tick CommandSession::compute_expiry_tick(const Command& command) const {
+uint32_t CommandSession::compute_lifetime_ticks(const Command& command) const {
   const Duration duration = std::max(Duration{}, command.send_deadline - tick_bound_.time);
-  return {tick_bound_.tick.value + duration / kTickPeriod + kExpiryMarginTicks};
+  return static_cast<uint32_t>(duration / kTickPeriod + kExpiryMarginTicks);
 }
 
 void CommandSession::send_command(Instant now, Command command) {
   const uint64_t sequence = ++last_sequence_;
   command.sent_at = now;
   // A scheduled command is applied at its target tick or not at all.
-  command.expiry_tick = command.target_tick == Tick{} ? compute_expiry_tick(command) : Tick{};
+  if (command.target_tick == Tick{}) {
+    command.lifetime_ticks = compute_lifetime_ticks(command);
+    command.expiry_tick = {tick_bound_.tick.value + command.lifetime_ticks};
+  }
   const Command& sent = sent_.emplace_hint(sent_.end(), sequence, std::move(command))->second;
   const protocol::SubmitCommand message = sent.make_message(sequence);
   for (PathIndex path = 0; path < kPathCount; ++path) {

@@ -130,10 +130,11 @@ class CommandSession final : public PathObserver {
     Instant sent_at;
     /// Of the newest copy.
     Tick expiry_tick;
+    uint32_t lifetime_ticks = 0;
     bool is_pending = false;
 
     [[nodiscard]] protocol::SubmitCommand make_message(uint64_t sequence) const {
-      return {sequence, target_tick, payload, expiry_tick};
+      return {sequence, target_tick, payload, expiry_tick, lifetime_ticks};
     }
   };
 
@@ -158,8 +159,8 @@ class CommandSession final : public PathObserver {
   [[nodiscard]] Instant get_outcome_deadline() const;
   /// Keeps the newest bound.
   void record_tick_bound(std::optional<TickBound> bound);
-  /// Returns an upper bound for the tick that closes at the command's send deadline.
-  [[nodiscard]] Tick compute_expiry_tick(const Command& command) const;
+  /// Returns an upper bound for the ticks from `tick_bound_` to the command's send deadline.
+  [[nodiscard]] uint32_t compute_lifetime_ticks(const Command& command) const;
   void send_command(Instant now, Command command);
   void report_pending_commands();
   void refuse_expired_commands(Instant now);

@@ -33,8 +33,10 @@ OpenEpoch read_open_epoch(ByteReader& reader, bool is_join) {
 SubmitCommand read_submit_command(ByteReader& reader, bool has_expiry) {
   SubmitCommand message{.sequence = reader.read_varint(), .target_tick = {reader.read_varint()}};
   message.expiry_tick = {has_expiry ? reader.read_varint() : 0};
+  message.lifetime_ticks = has_expiry ? read_varint32(reader) : 0;
   message.payload = read_tail(reader);
-  if (message.sequence == 0 || (has_expiry && message.expiry_tick == Tick{})) {
+  if (message.sequence == 0 || (has_expiry && message.expiry_tick == Tick{}) ||
+      message.lifetime_ticks > message.expiry_tick.value) {
     reader.fail();
   }
   return message;
@@ -72,6 +74,7 @@ void encode(const SubmitCommand& message, Bytes& output) {
   writer.write_varint(message.target_tick.value);
   if (has_expiry) {
     writer.write_varint(message.expiry_tick.value);
+    writer.write_varint(message.lifetime_ticks);
   }
   writer.write_bytes(message.payload);
 }

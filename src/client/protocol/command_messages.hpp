@@ -40,6 +40,9 @@ struct SubmitCommand {
   ByteView payload;
   /// Unless 0, the message is SubmitExpiringCommand, which is refused once this tick has closed.
   Tick expiry_tick;
+  /// Unless 0, the command also expires this many tick periods after the close of tick
+  /// `expiry_tick - lifetime_ticks`, or after the open of its epoch if that is later.
+  uint32_t lifetime_ticks = 0;
 };
 
 /// A command that a quorum has saved, and its position in the log.

@@ -213,6 +213,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
   forwarded.set_sequence(command.sequence);
   forwarded.set_target_tick(command.target_tick.value);
   forwarded.set_expiry_tick(command.expiry_tick.value);
+  forwarded.set_lifetime_ticks(command.lifetime_ticks);
   forwarded.set_follows_stall(transport_.has_recent_stall(client.stream_id));
   if (validation) {
     forwarded.mutable_payload()->assign(command.payload);

@@ -29,9 +29,14 @@ constexpr size_t kSearchesPerParticipantMax = 2;
 /// A further record replaces the one whose search finished first.
 constexpr size_t kSearchRecordCountMax = 2 * kSearchesPerArenaMax;
 
-Result<void> check_expiry(Tick expiry_tick, Tick next_tick) {
-  if (expiry_tick == Tick{} || next_tick <= expiry_tick) {
+Result<void> check_expiry(Tick expiry_tick, Tick next_tick, Instant expires_at, Instant now) {
+  if (expiry_tick == Tick{} || (next_tick <= expiry_tick && now <= expires_at)) {
     return {};
+  }
+  if (next_tick <= expiry_tick) {
+    return make_error(ErrorCode::kTickClosed,
+                      "the command expired {:.0f} ms ago, when the held expiry_tick={} was due",
+                      to_milliseconds(now - expires_at), expiry_tick);
   }
   record_coverage("sequencer.expiry_tick_closed");
   return make_error(ErrorCode::kTickClosed,
@@ -190,6 +195,7 @@ void ArenaSessions::confirm_connection(SessionConnection& connection,
   opened.set_participant_id(connection.participant_id.value);
   opened.set_tick(get_committed_tick(arena_).value);
   const Instant now = context_.node.environment.get_time();
+  connection.opened_at = connection.twin != nullptr ? connection.twin->opened_at : now;
   opened.set_tick_deadline_ns(
       to_nanoseconds(get_next_tick_deadline(context_.partition_id, now, now)));
   opened.mutable_saved_commands()->Add(outcomes.begin(), outcomes.end());
@@ -330,8 +336,22 @@ void ArenaSessions::submit_command(SessionConnection& connection, const pb::Subm
                     .sequence = command.sequence(),
                     .target_tick = {command.target_tick()},
                     .expiry_tick = {command.expiry_tick()},
+                    .expires_at = compute_expiry_time(connection, command, now),
                     .payload = command.payload(),
                     .received_at = now});
+}
+
+Instant ArenaSessions::compute_expiry_time(const SessionConnection& connection,
+                                           const pb::SubmitCommand& command, Instant now) const {
+  if (command.lifetime_ticks() == 0) {
+    return kNever;
+  }
+  // The client counts the lifetime from before its base tick closed, or from before the open.
+  const Tick base_tick{command.expiry_tick() - command.lifetime_ticks()};
+  const Duration lifetime = command.lifetime_ticks() * kTickPeriod;
+  const Duration clock_drift_max = lifetime / 1000;
+  return std::max(timeline_.get_close_time_max(base_tick, now), connection.opened_at) + lifetime +
+         clock_drift_max;
 }
 
 Result<void> ArenaSessions::admit_command(const SessionConnection& connection,
@@ -348,8 +368,8 @@ Result<void> ArenaSessions::admit_command(const SessionConnection& connection,
                       command.payload().size(), limits::kCommandBytesMax);
   }
   // take_commands() decides exactly. This check keeps an expired backlog from using rate tokens.
-  TICKARENA_RETURN_IF_ERROR(
-      check_expiry({command.expiry_tick()}, get_committed_tick(arena_).next()));
+  TICKARENA_RETURN_IF_ERROR(check_expiry({command.expiry_tick()}, get_committed_tick(arena_).next(),
+                                         compute_expiry_time(connection, command, now), now));
   if (!rate_limiters_[connection.participant_id].try_consume(now)) {
     record_coverage("sequencer.rate_limited");
     return make_error(ErrorCode::kRateLimited, "the limit is {} commands per second",
@@ -391,12 +411,15 @@ Result<void> ArenaSessions::reserve_target_tick(Tick target_tick, Tick closing_t
 }
 
 void ArenaSessions::take_commands(Tick tick, ProposedCommands& commands) {
+  const Instant now = context_.node.environment.get_time();
+  timeline_.record_tick(tick, now);
   scheduled_counts_.erase(scheduled_counts_.begin(), scheduled_counts_.lower_bound(tick));
   const auto end = queue_.begin() + static_cast<int>(std::min(queue_.size(), kTickCommandCountMax));
   for (auto queued = queue_.begin(); queued != end; ++queued) {
-    if (const Result<void> checked = check_expiry(queued->expiry_tick, tick).and_then([&] {
-          return reserve_target_tick(queued->target_tick, tick);
-        });
+    if (const Result<void> checked =
+            check_expiry(queued->expiry_tick, tick, queued->expires_at, now).and_then([&] {
+              return reserve_target_tick(queued->target_tick, tick);
+            });
         !checked) {
       refuse_queued_command(*queued, checked.error());
       continue;

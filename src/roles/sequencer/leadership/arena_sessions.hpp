@@ -11,6 +11,7 @@
 #include "proto/session.pb.h"
 #include "roles/sequencer/leadership/leader_context.hpp"
 #include "roles/sequencer/leadership/rate_limiter.hpp"
+#include "roles/sequencer/leadership/tick_timeline.hpp"
 
 namespace tickarena {
 
@@ -67,6 +68,7 @@ class ArenaSessions {
     uint64_t sequence = 0;
     Tick target_tick;
     Tick expiry_tick;
+    Instant expires_at;
     Bytes payload;
     Instant received_at;
   };
@@ -101,6 +103,9 @@ class ArenaSessions {
   void answer_open(SessionConnection& connection, const Outcomes& outcomes);
   void confirm_connection(SessionConnection& connection,
                           const std::vector<pb::SavedCommand>& outcomes);
+  /// Returns the time at which the command's expiry tick would close if no tick were held.
+  [[nodiscard]] Instant compute_expiry_time(const SessionConnection& connection,
+                                            const pb::SubmitCommand& command, Instant now) const;
   Result<void> admit_command(const SessionConnection& connection, const pb::SubmitCommand& command,
                              Instant now);
   /// Counts one command toward the limit of `target_tick`, unless it returns the command's refusal.
@@ -119,6 +124,7 @@ class ArenaSessions {
   std::multiset<ParticipantId> searching_participants_;
   boost::container::flat_map<SessionKey, std::shared_ptr<SearchRecord>> search_records_;
   Tick controls_tick_;
+  TickTimeline timeline_;
   Lifetime lifetime_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/ids.hpp"
+#include "base/time.hpp"
 #include "proto/session.pb.h"
 #include "roles/sequencer/leadership/outbox.hpp"
 
@@ -36,6 +37,8 @@ struct SessionConnection {
   std::optional<Error> admission_error;
   /// True once SessionOpened is sent.
   bool is_open = false;
+  /// When the first SessionOpened of the epoch was sent.
+  Instant opened_at;
   /// The highest sequence number received or saved.
   uint64_t last_sequence = 0;
   /// The other connection of the epoch, which has the same `last_sequence`.

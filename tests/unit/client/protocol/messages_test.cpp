@@ -27,7 +27,7 @@ TEST(Protocol, GatewayRequestsHaveTheDocumentedLayout) {
                 decode_gateway_request);
   expect_layout(SubmitCommand{5, {}, "\x01"}, "\x11\x05\x00\x01"s, decode_gateway_request);
   expect_layout(SubmitCommand{5, {128}, "xy"}, "\x11\x05\x80\x01xy"s, decode_gateway_request);
-  expect_layout(SubmitCommand{5, {}, "xy", {300}}, "\x19\x05\x00\xAC\x02xy"s,
+  expect_layout(SubmitCommand{5, {}, "xy", {300}, 7}, "\x19\x05\x00\xAC\x02\x07xy"s,
                 decode_gateway_request);
   expect_layout(Probe{7}, "\x01\x07"s, decode_gateway_request);
 }
@@ -91,7 +91,8 @@ TEST(Protocol, RejectsTruncatedExtendedAndOutOfRangeMessages) {
   EXPECT_FALSE(decode_gateway_response("\x12\x01\x01\x01\x01\xFF\xFF\xFF\xFF\xFF\xFF\xFF\x7F"));
   EXPECT_FALSE(decode_gateway_request(encode(OpenEpoch{.epoch = 0})));
   EXPECT_FALSE(decode_gateway_request(encode(SubmitCommand{.sequence = 0})));
-  EXPECT_FALSE(decode_gateway_request("\x19\x05\x00\x00xy"s));
+  EXPECT_FALSE(decode_gateway_request("\x19\x05\x00\x00\x00xy"s));
+  EXPECT_FALSE(decode_gateway_request(encode(SubmitCommand{5, {}, "xy", {6}, 7})));
   EXPECT_FALSE(decode_gateway_request(encode(Subscribe{})));
   EXPECT_FALSE(decode_router_response("\x23\x06"));
   EXPECT_FALSE(decode_router_response(encode(ProbeAnswer{1, Instant::max()})));

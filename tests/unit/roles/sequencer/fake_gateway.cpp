@@ -26,7 +26,8 @@ void FakeGateway::close_session(const Handle& handle) {
 }
 
 void FakeGateway::submit_command(const Handle& handle, uint64_t sequence, const Bytes& payload,
-                                 uint64_t target_tick, uint64_t expiry_tick) {
+                                 uint64_t target_tick, uint64_t expiry_tick,
+                                 uint32_t lifetime_ticks) {
   pb::SessionRequestBatch batch;
   pb::SubmitCommand& command = *batch.add_commands();
   command.set_handle(handle.value);
@@ -34,6 +35,7 @@ void FakeGateway::submit_command(const Handle& handle, uint64_t sequence, const 
   command.set_payload(payload);
   command.set_target_tick(target_tick);
   command.set_expiry_tick(expiry_tick);
+  command.set_lifetime_ticks(lifetime_ticks);
   network_.send(handle.leader_id, Channel::kSession, batch);
 }
 

@@ -33,7 +33,8 @@ class FakeGateway final : private PeerHandler {
   Handle& open_session(NodeId leader_id, pb::OpenSession request);
   void close_session(const Handle& handle);
   void submit_command(const Handle& handle, uint64_t sequence, const Bytes& payload = "push",
-                      uint64_t target_tick = 0, uint64_t expiry_tick = 0);
+                      uint64_t target_tick = 0, uint64_t expiry_tick = 0,
+                      uint32_t lifetime_ticks = 0);
   /// Returns the request id that it chose.
   uint64_t send_request(NodeId leader_id, pb::ArenaRequest request);
   void set_watched(NodeId leader_id, ArenaId arena_id, bool is_watched);

@@ -70,6 +70,32 @@ TEST_F(Sessions, CommandIsSavedUpToItsExpiryTick) {
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
 }
 
+TEST_F(Sessions, HeldTicksCountTowardTheLifetimeOfACommand) {
+  start_cluster();
+  const auto& handle = open_session({});
+  simulation.run_for(5s);
+  submit_commands(handle, 1, 1);
+  const uint64_t tick = handle.outcomes.at(1).tick();
+  const auto hold_arena = [&](bool is_held) {
+    for (const auto& [node_id, simulator] : simulators) {
+      simulator->is_silent = is_held;
+    }
+  };
+  hold_arena(true);
+  simulation.run_for(4s);
+  const auto& later_handle = open_session({.subject = "bob"});
+  hold_arena(false);
+  submit_commands(handle, 2, 2);
+  ASSERT_LT(handle.outcomes.at(2).tick(), tick + 100);
+  get_gateway().submit_command(handle, 3, "late", 0, tick + 165, 165);
+  get_gateway().submit_command(handle, 4, "stale view", 0, tick + 400, 400);
+  get_gateway().submit_command(handle, 5, "timely", 0, handle.outcomes.at(2).tick() + 165, 165);
+  get_gateway().submit_command(later_handle, 1, "timely", 0, tick + 165, 165);
+  wait_until([&] { return handle.outcomes.size() == 5 && later_handle.outcomes.size() == 1; });
+  EXPECT_EQ(get_refusal(handle, 3), ErrorCode::kTickClosed);
+  EXPECT_THAT(export_commands(), SizeIs(5));
+}
+
 TEST_F(Sessions, ExpiredCopyOfASavedCommandIsNotRefused) {
   start_cluster();
   const auto& first = open_session({.is_joinable = true});
