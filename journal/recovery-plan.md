@@ -59,8 +59,7 @@ a sequencer that has it is fenced, so a healthy majority in a map without the pl
 and any forced node. Removing any one of 13 safeguards violates it. The schedule `rival_survivors` passed 500 seeds, and with the fence removed
 it lost an acknowledged command at seed 3.
 
-The larger state space reduced some bounds. Five members have one restart, or two with `--full`, instead of three, and no election, so that model
-cannot lose a majority's disks. The bound with three restarts has no election either.
+`--full` has the bounds of 0.3.0: three restarts and an election, with three members and with five.
 
-The planted bug `ignore_log_generation` used to give different ticks at seed 13. It now mostly fails views, and first gives different ticks at seed 911; the cause of that
-change is unknown. Its search covers the same seeds, but starts there. Two planted bugs in the router also test that comparison, at seeds 4 and 14.
+After the sequencer was split into libraries, the planted bug `ignore_log_generation` first gave different ticks at seed 911. It changed a header for one library only,
+so the history server refused every replica's fetch, and views failed instead of differing. It now changes a source file, and is reported at seed 19.

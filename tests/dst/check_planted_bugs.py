@@ -33,8 +33,6 @@ class PlantedBug:
     schedule: str = ""
     # The library that is compiled with the bug. Empty: the one that has `path`.
     library_directory: str = ""
-    # Shortens the search for a rare report. Lower seeds are tried last.
-    first_seed: int = 1
 
 
 PLANTED_BUGS = [
@@ -167,11 +165,10 @@ PLANTED_BUGS = [
     PlantedBug(
         "ignore_log_generation",
         ("identical",),
-        "src/roles/sequencer/leadership/leader_context.hpp",
-        "return state.get_table().get_served_generation({raft::get_generation(term)});",
-        "return {};",
+        "src/roles/sequencer/state/arena_table.cpp",
+        "return std::max(term_generation, restore_generation_);",
+        "return restore_generation_;",
         "forced_recovery",
-        first_seed=900,
     ),
     PlantedBug(
         "certify_old_disk",
@@ -237,7 +234,7 @@ def find_report(bug, executable, batch_size):
     command = [executable, f"--count={batch_size}", f"--max-failures={batch_size}"]
     if bug.schedule:
         command.append(f"--schedule={bug.schedule}")
-    for seed in sorted(range(1, SEED_COUNT, batch_size), key=lambda seed: seed < bug.first_seed):
+    for seed in range(1, SEED_COUNT, batch_size):
         output = subprocess.run(
             [*command, f"--seed={seed}"],
             capture_output=True,

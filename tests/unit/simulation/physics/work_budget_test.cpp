@@ -34,6 +34,23 @@ TEST(WorkBudget, EachIslandHasItsOwnBoundedBudgets) {
   }
 }
 
+TEST(WorkBudget, ImpactBudgetsAreExhaustedAndBoundedInEveryStep) {
+  TestWorld world(kSideView);
+  const IslandTable& table = get_thread_workspace().island_table;
+  for (int step = 0; step < 4; ++step) {
+    add_agitated_bin(world, -100, 10 * step, 18, 0.1);
+    add_agitated_bin(world, -200, 10 * step, 18, 0.1);
+    world.engine.step();
+    int exhaustion_count = 0;
+    for (const uint16_t root : table.get_roots()) {
+      const int64_t impact_work = std::ranges::max(table.get_island(root).work.impacts);
+      EXPECT_LT(impact_work, 3 * kImpactBudget / 2) << "step=" << step;
+      exhaustion_count += impact_work >= kImpactBudget ? 1 : 0;
+    }
+    EXPECT_GE(exhaustion_count, 2) << "step=" << step;
+  }
+}
+
 TEST(WorkBudget, EachIslandHasItsOwnBoundedIterations) {
   TestWorld world(kSideView);
   world.add_floor();
