@@ -14,8 +14,23 @@ cannot add tests that a build in the same run reveals.
 A fresh clone took 18.6 minutes and 502 CPU minutes on 32 cores, with partly filled caches and beside one other build. All real-process tests of the
 release build had ended after about five minutes, so computation is now the limit. Without its cache, clang-tidy alone takes 159 CPU minutes for 596 sources.
 
+## Cutting the computation
+
+With cold caches the run took 33 minutes. CPU times below are from a busy machine, one run each.
+
+| Cost | Change | Before | After |
+|---|---|---|---|
+| clang-tidy | Version 22, whose checks skip system headers. It has every check of version 19. Two of its 19 new ones are off | 42 s for `arena_feed.cpp` | 10 s; 5.5 s for the mean source |
+| `checked`, ten fuzz seeds | clang `-O2` instead of GCC `-O1`. The profile is flat: the cost is the checks of every access and operation | 66 s | 26 s |
+| `checked`, 40 fuzz seeds | An inlining threshold of 1,000, since checked `operator[]` was a call; no use-after-return detection, which GCC's build did not enable either | 81 s | 56 s |
+| `checked`, compilation | clang, and fmt compiled once instead of in every source | 1,230 s | 626 s |
+| The same | A precompiled header | 626 s | under 530 s |
+
+Fuzz seeds are handed out ten at a time instead of in one range per core. The newest engine gets half of 3,840 seeds, so every version has as many as in 0.3.0.
+
 ## What failed
 
+- A precompiled header for clang-tidy saved only 5 to 10%, even with all Protobuf headers in it.
 - One job per test class: regression tests that share a class expect a new cluster each, and timed out.
 - One queue for all idle-priority jobs: a sweep that waited for 16 cores blocked 1,500 single-core jobs, while others in their serial phase held
   cores that they did not use. Single-core jobs now have their own queue.

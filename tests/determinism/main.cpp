@@ -219,7 +219,10 @@ Stream make_fuzz_stream(uint64_t seed) {
 void fuzz_commands(uint64_t seed) {
   Random random(seed);
   const auto body_count = static_cast<uint32_t>(random.draw_below(80));
-  const EngineVersion version = kOldestEngineVersion + static_cast<uint32_t>(seed % 5);
+  // The newest version gets half of the seeds. The division gives every version both profiles.
+  constexpr uint64_t kFrozenVersionCount = kNewestEngineVersion - kOldestEngineVersion;
+  const EngineVersion version =
+      kOldestEngineVersion + static_cast<uint32_t>(seed / 8 % (2 * kFrozenVersionCount));
   auto stream = make_fuzz_stream<CommandStream>(seed);
   if (version >= kNewestEngineVersion) {
     Engine engine = stream.create_engine(body_count);

@@ -179,7 +179,7 @@ def list_determinism_jobs() -> Iterator[Job]:
             f"determinism/{variant}",
             ["tests/determinism/run", variant],
             core_count,
-            environment={"FUZZ_SEED_COUNT": str(100 * CORE_COUNT // HALF_CORE_COUNT)},
+            environment={"FUZZ_SEED_COUNT": str(120 * CORE_COUNT // HALF_CORE_COUNT)},
         )
 
 
