@@ -71,6 +71,7 @@ PLANTED_BUGS = [
         "src/log/storage/wal.cpp",
         "TICKARENA_RETURN_IF_ERROR(extent.file->sync());",
         "",
+        "outdated_majority",
     ),
     PlantedBug(
         "vote_while_recovering",
