@@ -7,21 +7,21 @@
 namespace tickarena {
 
 inline constexpr auto kCurrentHashes = std::to_array<uint64_t>({
-    0xdca1f814448bd637,  // seed=26
-    0xa7deedb69646b0ac,  // seed=27
-    0x68b13de31cd03b26,  // seed=28
-    0xf84366c579bf9193,  // seed=29
-    0xc61c9bf3decdf473,  // seed=30
-    0xf9a78aedf2fc054a,  // seed=31
-    0xc44d099a6cf9f8d1,  // seed=32
-    0x86c66e07ba4e55f3,  // world kind=0 versions=1,4
-    0xacc0cef6dd690bf6,  // world kind=1 versions=1,4
-    0x97282cd6a5e0d945,  // world kind=0 versions=2,4
-    0x0eedfc6e3daaa6ef,  // world kind=1 versions=2,4
-    0xaf0eef79e3331000,  // world kind=0 versions=3,4
-    0x58d1bb7ceac50a1d,  // world kind=1 versions=3,4
-    0xb100d9cb071275c9,  // world kind=0 versions=4,4
-    0x899225a266c7419e,  // world kind=1 versions=4,4
+    0x0e7fbb55077fc744,  // seed=26
+    0xc043f6210effcef0,  // seed=27
+    0xdc6ac331dddc5863,  // seed=28
+    0x65e3a48a363ed7fd,  // seed=29
+    0x3b2f6b5452c5733c,  // seed=30
+    0x5362126e140954e0,  // seed=31
+    0x317af071692bd058,  // seed=32
+    0xe7fa3b4d1b85202e,  // world kind=0 versions=1,4
+    0xb32a7f086f796e0e,  // world kind=1 versions=1,4
+    0xbe085db051b23543,  // world kind=0 versions=2,4
+    0x38cde79695ae57c7,  // world kind=1 versions=2,4
+    0x2036682bdded16a7,  // world kind=0 versions=3,4
+    0xa2457c50b3a03393,  // world kind=1 versions=3,4
+    0xf0e230fd94b93f6c,  // world kind=0 versions=4,4
+    0x07cb9fc8f7defe89,  // world kind=1 versions=4,4
     0x0a9ed2f889fb2522,  // world kind=2 versions=4,4
 });
 

@@ -53,6 +53,8 @@ struct JointBatch {
   IntVector retention, stiffness, stability_margin;
   /// What the next warm start has to add.
   Wrench pending_wrench;
+  /// JointErrors::start.
+  IntVector start_error;
   IntVector impulses[kJointRowCountMax];
   JointRow rows[kJointRowCountMax];
   IntVector angular_length, reference_angle;

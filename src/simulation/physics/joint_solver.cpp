@@ -122,6 +122,18 @@ HWY_INLINE Wrench sum_wrenches(const JointBatch& batch) {
       clamp_magnitude(sum.spin_b, kRowSpeedMax)};
 }
 
+/// Returns JointErrors::present.
+HWY_INLINE IntVector measure_errors(const JointBatch& batch) {
+  IntVector error = 0;
+  for (uint32_t index = 0; index < batch.rigid_row_count; ++index) {
+    error = max(error, abs(batch.rows[index].error));
+  }
+  for (uint32_t index = batch.rigid_row_count + 1; index < batch.row_count; ++index) {
+    error = max(error, select(batch.limit_impulse_max > 0, -batch.rows[index].error, 0));
+  }
+  return select(batch.is_spring > 0, 0, error);
+}
+
 HWY_INLINE void apply_wrench(const Wrench& wrench, IntVector share_a, RowVectors& a,
                              RowVectors& b) {
   const PointVector change_a{scale(wrench.linear.x, share_a), scale(wrench.linear.y, share_a)};
@@ -197,6 +209,7 @@ void prepare_joint_batches(State& state, Workspace& workspace,
       load_constants(*batch, state);
       build_joint_rows(*batch, state.bodies.data());
       batch->pending_wrench = sum_wrenches(*batch);
+      batch->start_error = measure_errors(*batch);
     }
   }
 }
@@ -301,6 +314,22 @@ void export_joint_lane(Workspace& workspace, uint32_t joint_index, JointRows& jo
   }
 }
 
+JointErrors measure_joint_lane(Workspace& workspace, uint32_t joint_index) {
+  const JointBatch& batch = get_batches(workspace)[workspace.joint_lanes[joint_index] / kLaneCount];
+  const uint32_t lane = workspace.joint_lanes[joint_index] % kLaneCount;
+  return {get_lane(batch.start_error, lane), get_lane(measure_errors(batch), lane)};
+}
+
+void find_opened_lanes(Workspace& workspace, Fixed error_min, BodySet& bodies) {
+  for (const JointBatch& batch : get_batches(workspace)) {
+    for (uint32_t bits = get_lane_bits(measure_errors(batch) > max(batch.start_error, error_min));
+         bits != 0; bits &= bits - 1) {
+      const Joint& joint = *batch.joints[std::countr_zero(bits)];
+      bodies.insert(joint.body_indices[joint.constants.share_a == 0 ? 1 : 0]);
+    }
+  }
+}
+
 void import_joint_lane(Workspace& workspace, uint32_t joint_index, uint32_t row_index,
                        Fixed impulse) {
   JointBatch& batch = get_batches(workspace)[workspace.joint_lanes[joint_index] / kLaneCount];
@@ -337,6 +366,8 @@ HWY_EXPORT(rebuild_joint_batch);
 HWY_EXPORT(warm_start_joint_batches);
 HWY_EXPORT(solve_joint_batches);
 HWY_EXPORT(export_joint_lane);
+HWY_EXPORT(measure_joint_lane);
+HWY_EXPORT(find_opened_lanes);
 HWY_EXPORT(import_joint_lane);
 HWY_EXPORT(finish_joint_batches);
 
@@ -385,6 +416,14 @@ JointRows export_joint_rows(Workspace& workspace, uint32_t joint_index) {
   JointRows rows;
   export_joint_rows(workspace, joint_index, rows);
   return rows;
+}
+
+JointErrors get_joint_errors(Workspace& workspace, uint32_t joint_index) {
+  return TICKARENA_DISPATCH_JOINTS(measure_joint_lane)(workspace, joint_index);
+}
+
+void find_opened_joints(Workspace& workspace, Fixed error_min, BodySet& bodies) {
+  TICKARENA_DISPATCH_JOINTS(find_opened_lanes)(workspace, error_min, bodies);
 }
 
 void set_joint_impulse(Workspace& workspace, uint32_t joint_index, uint32_t row_index,

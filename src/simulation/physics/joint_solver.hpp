@@ -45,4 +45,18 @@ void export_joint_rows(Workspace& workspace, uint32_t joint_index, JointRows& ro
 void set_joint_impulse(Workspace& workspace, uint32_t joint_index, uint32_t row_index,
                        Fixed impulse);
 
+/// The greatest error of a joint's rigid rows and limits: a displacement that closes the joint, in
+/// which a turn counts at the body's radius of gyration. Zero for a spring.
+struct JointErrors {
+  /// When the joint was added to this step.
+  Fixed start = 0;
+  /// Of its present rows.
+  Fixed present = 0;
+};
+
+[[nodiscard]] JointErrors get_joint_errors(Workspace& workspace, uint32_t joint_index);
+
+/// Adds a dynamic body of each joint to `bodies` whose error has grown, and exceeds `error_min`.
+void find_opened_joints(Workspace& workspace, Fixed error_min, BodySet& bodies);
+
 }  // namespace tickarena::physics

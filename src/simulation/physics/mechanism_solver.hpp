@@ -27,6 +27,8 @@ class MechanismSolver {
   void replace_mechanisms(const State& state, Workspace& workspace, const BodySet& roots);
   [[nodiscard]] bool has_mechanisms() const { return !mechanisms_.empty(); }
 
+  [[nodiscard]] const BodySet& get_abandoned_bodies() const { return abandoned_bodies_; }
+
   /// Follows the impacts, and precedes integrate_displacements().
   void begin_substep(const State& state, Workspace& workspace);
   /// Replaces the displacements, transforms and joint rows that the kernels have computed.

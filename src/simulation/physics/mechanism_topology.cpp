@@ -14,6 +14,14 @@ uint32_t select_body_id(const State& state, BodyIndex index_a, BodyIndex index_b
                   state.properties[share_a == kUnitOne ? index_a : index_b].id.value);
 }
 
+MechanismConstraint make_joint_constraint(const State& state, uint16_t joint_index) {
+  const Joint& joint = state.joints[joint_index];
+  const auto [index_a, index_b] = joint.body_indices;
+  return {.body_id = select_body_id(state, index_a, index_b, joint.constants.share_a),
+          .joint_id = joint.id.value,
+          .index = joint_index};
+}
+
 bool is_ground_joint(const Joint& joint) {
   return joint.definition.type != JointType::kSpring &&
          (joint.constants.share_a == 0 || joint.constants.share_a == kUnitOne);
@@ -92,12 +100,7 @@ void list_constraints(const State& state, Workspace& workspace, const Island& is
                       std::vector<MechanismConstraint>& constraints) {
   constraints.clear();
   for (const uint16_t index : workspace.island_table.get_joints(island)) {
-    const Joint& joint = state.joints[index];
-    const auto [index_a, index_b] = joint.body_indices;
-    constraints.push_back(
-        {.body_id = select_body_id(state, index_a, index_b, joint.constants.share_a),
-         .joint_id = joint.id.value,
-         .index = index});
+    constraints.push_back(make_joint_constraint(state, index));
   }
   if (constraints.size() > 1 && has_joint_loop(state, workspace, island)) {
     mark_loop_joints(state, constraints);
@@ -110,6 +113,49 @@ void list_constraints(const State& state, Workspace& workspace, const Island& is
                            .index = index});
   }
   std::ranges::sort(constraints);
+}
+
+bool collect_linkage(const State& state, BodyIndex index, std::vector<uint16_t>& linkage) {
+  linkage.assign(1, index);
+  if (state.properties[index].joint_count == 0) {
+    return false;
+  }
+  bool is_anchored = false;
+  BodySet members;
+  members.insert(index);
+  for (size_t position = 0; position < linkage.size(); ++position) {
+    for_each_joint(state, linkage[position], [&](uint32_t joint_index) {
+      const Joint& joint = state.joints[joint_index];
+      if (joint.definition.type == JointType::kSpring) {
+        return;
+      }
+      for (const uint16_t member : joint.body_indices) {
+        if (state.properties[member].type != BodyType::kDynamic) {
+          is_anchored = true;
+        } else if (!members.contains(member)) {
+          members.insert(member);
+          linkage.push_back(member);
+        }
+      }
+    });
+  }
+  sort_by_id(linkage, state.properties);
+  return is_anchored;
+}
+
+void list_rigid_joints(const State& state, std::span<const uint16_t> linkage,
+                       std::vector<MechanismConstraint>& joints) {
+  joints.clear();
+  for (const BodyIndex index : linkage) {
+    for_each_joint(state, index, [&](uint32_t joint_index) {
+      const Joint& joint = state.joints[joint_index];
+      if (joint.definition.type != JointType::kSpring &&
+          joint.body_indices[joint.constants.share_a == 0 ? 1 : 0] == index) {
+        joints.push_back(make_joint_constraint(state, joint_index));
+      }
+    });
+  }
+  std::ranges::sort(joints);
 }
 
 }  // namespace tickarena::physics

@@ -32,4 +32,12 @@ struct MechanismConstraint {
 void list_constraints(const State& state, Workspace& workspace, const Island& island,
                       std::vector<MechanismConstraint>& constraints);
 
+/// Replaces `linkage` with body `index` and the dynamic bodies that rigid joints connect to it, in
+/// the order of their ids. Returns true if such a joint also connects a body that is not dynamic.
+bool collect_linkage(const State& state, BodyIndex index, std::vector<uint16_t>& linkage);
+
+/// Replaces `joints` with the rigid joints of `linkage`, in ascending order.
+void list_rigid_joints(const State& state, std::span<const uint16_t> linkage,
+                       std::vector<MechanismConstraint>& joints);
+
 }  // namespace tickarena::physics

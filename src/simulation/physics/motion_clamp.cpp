@@ -5,6 +5,7 @@
 
 #include "simulation/physics/bodies.hpp"
 #include "simulation/physics/joints.hpp"
+#include "simulation/physics/mechanism_topology.hpp"
 #include "simulation/physics/sleep.hpp"
 #include "simulation/physics/workspace.hpp"
 
@@ -208,34 +209,6 @@ void MotionClamp::set_end_pose(State& state, const Workspace& workspace, BodyInd
   enqueue_body(index);
 }
 
-bool MotionClamp::collect_linkage(const State& state, BodyIndex index) {
-  linkage_.assign(1, index);
-  if (state.properties[index].joint_count == 0) {
-    return false;
-  }
-  bool is_anchored = false;
-  BodySet members;
-  members.insert(index);
-  for (size_t position = 0; position < linkage_.size(); ++position) {
-    for_each_joint(state, linkage_[position], [&](uint32_t joint_index) {
-      const Joint& joint = state.joints[joint_index];
-      if (joint.definition.type == JointType::kSpring) {
-        return;
-      }
-      for (const uint16_t member : joint.body_indices) {
-        if (!is_dynamic(state, member)) {
-          is_anchored = true;
-        } else if (!members.contains(member)) {
-          members.insert(member);
-          linkage_.push_back(member);
-        }
-      }
-    });
-  }
-  sort_by_id(linkage_, state.properties);
-  return is_anchored;
-}
-
 void MotionClamp::retreat_body(State& state, const Workspace& workspace, BodyIndex index,
                                const Pose& pose) {
   Correction& correction = corrections_[index];
@@ -246,7 +219,7 @@ void MotionClamp::retreat_body(State& state, const Workspace& workspace, BodyInd
   const bool is_last = ++correction.retreat_count == kRetreatCountMax;
   linkage_.clear();
   if (is_last || compute_travel_max(state.bodies[index], pose) > kJointOpeningMax) {
-    collect_linkage(state, index);
+    collect_linkage(state, index, linkage_);
   }
   if (!is_last && linkage_.size() <= 1) {
     set_end_pose(state, workspace, index, pose);
@@ -271,7 +244,7 @@ void MotionClamp::set_frame(State& state, Workspace& workspace, BodyIndex index,
     wake_island(state, index);
     has_woken_bodies_ = true;
   }
-  const bool is_anchored = collect_linkage(state, index);
+  const bool is_anchored = collect_linkage(state, index, linkage_);
   const uint8_t change_count = corrections_[index].frame_change_count + 1;
   const bool is_blocked = is_anchored || change_count == kFrameChangeCountMax;
   for (const BodyIndex member : linkage_) {

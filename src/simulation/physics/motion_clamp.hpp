@@ -60,9 +60,6 @@ class MotionClamp {
   /// Returns false, and changes nothing, if the bodies have not approached far enough to retreat.
   bool retreat_pair(State& state, Workspace& workspace, BodyIndex index, BodyIndex obstacle_index,
                     const CenterEntry& entry);
-  /// Fills `linkage_` with the body and the dynamic bodies that rigid joints connect to it. Returns
-  /// true if such a joint also connects a body that is not dynamic.
-  bool collect_linkage(const State& state, BodyIndex index);
   /// Applies to the body's whole linkage.
   void set_frame(State& state, Workspace& workspace, BodyIndex index, const Frame& frame);
   /// Counts a retreat, and sets the pose at the end of the step. After too many, or if that would

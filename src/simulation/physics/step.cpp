@@ -139,6 +139,7 @@ void solve_constraints(State& state, Workspace& workspace) {
   }
   finish_joints(workspace);
   finish_integration(state, workspace);
+  workspace.joint_projector.project_linkages(state, workspace);
 }
 
 }  // namespace

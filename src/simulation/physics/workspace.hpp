@@ -14,6 +14,7 @@
 #include "simulation/physics/island_table.hpp"
 #include "simulation/physics/joint_block_solver.hpp"
 #include "simulation/physics/joint_graph.hpp"
+#include "simulation/physics/joint_projector.hpp"
 #include "simulation/physics/mechanism_solver.hpp"
 #include "simulation/physics/memory.hpp"
 #include "simulation/physics/motion_clamp.hpp"
@@ -65,6 +66,7 @@ struct Workspace {
   MechanismSolver mechanism_solver;
   StiffnessSelector stiffness_selector;
   JointBlockSolver joint_block_solver;
+  JointProjector joint_projector;
   DirectSolver direct_solver;
   BodyPartition partition;
   /// By the root in `partition`, for put_islands_to_sleep() and sweep_contacts().
