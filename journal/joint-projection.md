@@ -23,8 +23,11 @@ Of the 12 seeds that were known to regain over 2%, 3 still did at 5 mm and 2 at 
 that braked a rotor with a slider at its limit by 65%. Other islands get 5 mm,
 because the kernels' joints stretch by 2 mm under the loads of a classroom. A projection took 1.5 iterations, and under 1% needed a halved motion.
 
+The kernels run beside the exact solver, and can diverge unnoticed. In seed 320179 they moved a resting link at 20 m/s in the substep in which
+the budget ran out. That substep's motion is now limited to four times the kinetic energy of free motion, which took this seed's gain from 193% to 0.
+
 ## What it does not do
 
-Projection alone is no bound on energy. In the three remaining seeds that I traced, the gain came within single steps, up to 193%.
-Those steps begin with closed joints, so the energy guard can reject them without leaving a joint open.
+Projection alone is no bound on energy. Seeds 411710 and 420407 still gain 2.1 and 4.3%.
+The gains that I traced came in single steps that began with closed joints, so the energy guard can reject them without leaving a joint open.
 The projection ignores contacts, and `MotionClamp` follows it.

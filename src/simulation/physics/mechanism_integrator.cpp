@@ -159,10 +159,6 @@ class MechanismIntegrator {
       } else if (budget_ > 0 && can_halve()) {
         set_halving_count(halving_count_ + 1);
       } else {
-        for (const MechanismBody& body : view_.bodies) {
-          move_body(body.index, body.fallback_displacement);
-        }
-        reload_joint_rows(0);
         return IntegrationResult::kFailed;
       }
     }
@@ -226,13 +222,6 @@ class MechanismIntegrator {
     return sum;
   }
 
-  void move_body(BodyIndex index, const Twist& displacement) {
-    workspace_.solver_bodies[index].displacement = displacement;
-    if (state_.properties[index].joint_count != 0) {
-      displace_body(workspace_.start_poses[index], displacement, state_.bodies[index]);
-    }
-  }
-
   /// Rebuilds a joint's rows for the time that is `remaining_time` before the end of the substep,
   /// where the kernels have put the kinematic bodies.
   void rebuild_joint(uint32_t joint_index, int32_t remaining_time, JointBatchSet& rebuilt_batches) {
@@ -276,7 +265,7 @@ class MechanismIntegrator {
   /// Gives the joints' rows the geometry of the displacements at the start of the substep.
   void adopt_start_poses() {
     for (const MechanismBody& body : view_.bodies) {
-      move_body(body.index, round_displacement(body.displacement));
+      set_displacement(state_, workspace_, body.index, round_displacement(body.displacement));
     }
     reload_joint_rows(kSubstepTime);
     for (size_t index = 0; index < view_.rows.size(); ++index) {
@@ -552,7 +541,8 @@ class MechanismIntegrator {
     }
     for (uint32_t count = 0;; ++count) {
       for (const MechanismBody& body : view_.bodies) {
-        move_body(body.index, round_displacement(compute_displacement(body)));
+        set_displacement(state_, workspace_, body.index,
+                         round_displacement(compute_displacement(body)));
       }
       reload_joint_rows(get_time_after_interval());
       if (can_refine() && has_excess_turn()) {
@@ -633,6 +623,14 @@ class MechanismIntegrator {
 };
 
 }  // namespace
+
+void set_displacement(State& state, Workspace& workspace, BodyIndex index,
+                      const Twist& displacement) {
+  workspace.solver_bodies[index].displacement = displacement;
+  if (state.properties[index].joint_count != 0) {
+    displace_body(workspace.start_poses[index], displacement, state.bodies[index]);
+  }
+}
 
 bool is_tension_excessive(const State& state, uint32_t joint_index, const ConstraintRow& row,
                           Precise impulse) {

@@ -58,6 +58,8 @@ struct MechanismBody {
   PreciseTwist velocity{};
   /// An impact has changed the displacement since the last substep.
   bool is_displaced = false;
+  /// At the start of the substep.
+  Twist start_displacement;
   /// The kernels' result for the substep.
   Twist fallback_displacement;
   /// At the end of the substep.
@@ -71,6 +73,10 @@ struct MechanismView {
   std::span<DirectRow> equations;
 };
 
+/// Sets SolverBody::displacement, and the pose of a body with joints.
+void set_displacement(State& state, Workspace& workspace, BodyIndex index,
+                      const Twist& displacement);
+
 /// Returns true if `impulse` per substep on a `row` of the joint could make one of its bodies
 /// vibrate faster than a substep can follow accurately.
 [[nodiscard]] bool is_tension_excessive(const State& state, uint32_t joint_index,
@@ -80,8 +86,7 @@ enum class IntegrationResult : uint8_t {
   kExact,
   /// Newton's method did not always converge.
   kInexact,
-  /// No interval was short enough, or the budget ran out. The bodies are where the kernels put
-  /// them.
+  /// No interval was short enough, or the budget ran out. The caller must move the bodies.
   kFailed
 };
 

@@ -56,41 +56,79 @@ int32_t compute_loop_compliance(const State& state, const Joint& joint) {
   return clamp_magnitude(kJointCompliance * curvature / kFixedOne, compliance_max);
 }
 
-/// Returns true if no spring, motor or kinematic body can do work through `row`.
-bool is_passive(const Workspace& workspace, const MechanismRow& row) {
+/// Returns true if no motor or kinematic body can do work through `row`.
+bool is_unpowered(const Workspace& workspace, const MechanismRow& row) {
   const ConstraintRow& constraint = row.source.constraint;
   const auto is_driven = [&](int side) {
     const Twist& velocity = workspace.impact_bodies[constraint.body_indices[side]].velocity;
     return constraint.get_share(side) == 0 && (velocity.linear != Vector2{} || velocity.spin != 0);
   };
-  return row.source.kind != RowKind::kSpring && constraint.target_velocity == 0 && !is_driven(0) &&
-         !is_driven(1);
+  return constraint.target_velocity == 0 && !is_driven(0) && !is_driven(1);
+}
+
+/// Returns the Q1.30 factor that limits the kinetic energy of the solver's velocities to
+/// `ratio_max` times that of free motion.
+int32_t compute_speed_factor(const State& state, const Workspace& workspace,
+                             const MechanismView& view, int ratio_max) {
+  Int128 energy_max = 0;
+  Int128 energy = 0;
+  for (const MechanismBody& body : view.bodies) {
+    const auto& [start, change] = workspace.impact_bodies[body.index];
+    energy_max += ratio_max *
+                  compute_kinetic_energy(state, body.index,
+                                         {start.linear + change.linear, start.spin + change.spin});
+    energy +=
+        compute_kinetic_energy(state, body.index, workspace.solver_bodies[body.index].velocity);
+  }
+  if (energy <= energy_max) {
+    return kUnitOne;
+  }
+  return narrow(
+      compute_square_root(static_cast<int64_t>(energy_max / (energy / kUnitOne + 1)) * kUnitOne));
+}
+
+Twist scale_twist(const Twist& twist, int32_t factor) {
+  return {scale(twist.linear, factor), multiply(twist.spin, factor, kUnitFractionBits)};
 }
 
 /// Passive constraints leave no more kinetic energy than free motion does. Removes the excess of a
 /// substep that has not converged, or in which the kernels were unstable under high tension.
 void limit_kinetic_energy(const State& state, Workspace& workspace, const MechanismView& view) {
-  if (!std::ranges::all_of(view.rows,
-                           [&](const MechanismRow& row) { return is_passive(workspace, row); })) {
+  if (!std::ranges::all_of(view.rows, [&](const MechanismRow& row) {
+        return row.source.kind != RowKind::kSpring && is_unpowered(workspace, row);
+      })) {
     return;
   }
-  Int128 free_energy = 0;
-  Int128 energy = 0;
-  for (const MechanismBody& body : view.bodies) {
-    const auto& [start, change] = workspace.impact_bodies[body.index];
-    free_energy += compute_kinetic_energy(state, body.index,
-                                          {start.linear + change.linear, start.spin + change.spin});
-    energy +=
-        compute_kinetic_energy(state, body.index, workspace.solver_bodies[body.index].velocity);
-  }
-  if (energy <= free_energy) {
-    return;
-  }
-  const int32_t factor = narrow(
-      compute_square_root(static_cast<int64_t>(free_energy / (energy / kUnitOne + 1)) * kUnitOne));
+  const int32_t factor = compute_speed_factor(state, workspace, view, 1);
   for (const MechanismBody& body : view.bodies) {
     Twist& velocity = workspace.solver_bodies[body.index].velocity;
-    velocity = {scale(velocity.linear, factor), multiply(velocity.spin, factor, kUnitFractionBits)};
+    velocity = scale_twist(velocity, factor);
+  }
+}
+
+/// Gives a mechanism the kernels' motion of the substep in which its integration has failed. They
+/// may have diverged in earlier substeps, so this limits that motion to what a spring could cause.
+void apply_fallback_motion(State& state, Workspace& workspace, const MechanismView& view,
+                           int substep) {
+  constexpr int kEnergyRatioMax = 4;
+  const bool is_limited =
+      substep != 0 && std::ranges::all_of(view.rows, [&](const MechanismRow& row) {
+        return is_unpowered(workspace, row);
+      });
+  const int32_t factor =
+      is_limited ? compute_speed_factor(state, workspace, view, kEnergyRatioMax) : kUnitOne;
+  for (const MechanismBody& body : view.bodies) {
+    const Twist& start = body.start_displacement;
+    const Twist& end = body.fallback_displacement;
+    const Twist travel = scale_twist({end.linear - start.linear, end.spin - start.spin}, factor);
+    set_displacement(state, workspace, body.index,
+                     {start.linear + travel.linear, start.spin + travel.spin});
+  }
+  JointBatchSet rebuilt_batches;
+  for (const MechanismRow& row : view.rows) {
+    if (!row.is_contact()) {
+      rebuild_joint_rows(state, workspace, row.constraint_index, rebuilt_batches);
+    }
   }
 }
 
@@ -164,7 +202,8 @@ void load_substep(const State& state, Workspace& workspace, const MechanismView&
     }
   }
   for (MechanismBody& body : view.bodies) {
-    const PreciseTwist displacement = to_precise(workspace.solver_bodies[body.index].displacement);
+    body.start_displacement = workspace.solver_bodies[body.index].displacement;
+    const PreciseTwist displacement = to_precise(body.start_displacement);
     body.is_displaced = false;
     for (const int axis : {0, 1, 2}) {
       body.is_displaced |= std::abs(displacement[axis] - body.displacement[axis]) > to_precise(1);
@@ -334,9 +373,11 @@ void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int su
     mechanism.is_exact = result == IntegrationResult::kExact;
     workspace.island_table.get_island(mechanism.root).work.mechanism +=
         narrow(previous_budget - mechanism.budget);
-    for (const MechanismBody& body :
-         view.bodies.first(mechanism.is_abandoned ? view.bodies.size() : 0)) {
-      abandoned_bodies_.insert(body.index);
+    if (mechanism.is_abandoned) {
+      for (const MechanismBody& body : view.bodies) {
+        abandoned_bodies_.insert(body.index);
+      }
+      apply_fallback_motion(state, workspace, view, substep);
     }
   }
 }

@@ -59,7 +59,7 @@ TEST(Invariants, HoldWhenAProjectileStrikesALinkage) {
 }
 
 TEST(KnownError, OverloadedLinkageRegainsEnergyAsItsJointsClose) {
-  Trial trial(100'195);
+  Trial trial(420'407);
   EXPECT_NONFATAL_FAILURE(check_struck_linkage(trial), "energy_gain");
 }
 
