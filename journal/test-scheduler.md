@@ -20,7 +20,7 @@ With cold caches the run took 33 minutes. CPU times below are from a busy machin
 
 | Cost | Change | Before | After |
 |---|---|---|---|
-| clang-tidy | Version 22, whose checks skip system headers. It has every check of version 19. Two of its 19 new ones are off | 42 s for `arena_feed.cpp` | 10 s; 5.5 s for the mean source |
+| clang-tidy | Version 22, whose checks skip system headers. It has every check of version 19. Four of its 19 new ones are off | 42 s for `arena_feed.cpp` | 10 s; 5.5 s for the mean source |
 | `checked`, ten fuzz seeds | clang `-O2` instead of GCC `-O1`. The profile is flat: the cost is the checks of every access and operation | 66 s | 26 s |
 | `checked`, 40 fuzz seeds | An inlining threshold of 1,000, since checked `operator[]` was a call; no use-after-return detection, which GCC's build did not enable either | 81 s | 56 s |
 | `checked`, compilation | clang, and fmt compiled once instead of in every source | 1,230 s | 626 s |

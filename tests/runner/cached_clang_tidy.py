@@ -17,7 +17,7 @@ CACHE_DIRECTORY = CACHE_HOME / "tickarena/clang-tidy"
 
 
 def compute_input_digest(source_path: Path) -> str:
-    digest = hashlib.sha256(subprocess.check_output(["clang-tidy-19", "--version"]))
+    digest = hashlib.sha256(subprocess.check_output(["clang-tidy-22", "--version"]))
     digest.update(Path(".clang-tidy").read_bytes())
     for entry in json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text()):
         if entry["file"] == str(source_path):
@@ -38,7 +38,7 @@ def main() -> int:
     marker_path = CACHE_DIRECTORY / compute_input_digest(source_path)
     if marker_path.exists():
         return 0
-    exit_code = subprocess.call(["clang-tidy-19", "--quiet", "-p", BUILD_DIRECTORY, source_path])
+    exit_code = subprocess.call(["clang-tidy-22", "--quiet", "-p", BUILD_DIRECTORY, source_path])
     if exit_code == 0:
         CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
         marker_path.touch()
