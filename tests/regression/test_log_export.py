@@ -41,6 +41,29 @@ class LogExportTest(BackupClusterTest):
         experiment = await self.check_command("experiment", "save", arena_id, name)
         return await self.check_command("replay", experiment["source"])
 
+    async def force_recovery(self):
+        cluster = self.cluster
+
+        async def has_forced_recovery():
+            return (await cluster.run_log_command(1, "force-recovery", "--accept-data-loss"))[
+                0
+            ] == 0
+
+        async def has_all_leaders():
+            _, members = await cluster.run_log_command(1, "status")
+            return all(member["leader_id"] for member in members)
+
+        await wait_until(has_forced_recovery)
+        await wait_until(has_all_leaders)
+
+    async def start_with_release_data(self):
+        cluster = self.cluster
+        cluster.power_off_nodes(cluster.node_ids)
+        install_release_data(cluster, "0.1.0/data", cluster.sequencers)
+        await migrate_directories(cluster, cluster.sequencers)
+        cluster.start_nodes(cluster.node_ids)
+        await self.wait_for_members(1, 2, 3)
+
     async def test_changes_that_a_forced_recovery_abandoned_return_beside_the_live_arena(self):
         cluster = self.cluster
         (arena_id,) = await self.create_arenas(1)
@@ -56,18 +79,7 @@ class LogExportTest(BackupClusterTest):
         cluster.kill_nodes([3])
         self.erase_sequencers([2])
         cluster.start_nodes([1, 2])
-
-        async def has_forced_recovery():
-            return (await cluster.run_log_command(1, "force-recovery", "--accept-data-loss"))[
-                0
-            ] == 0
-
-        async def has_all_leaders():
-            _, members = await cluster.run_log_command(1, "status")
-            return all(member["leader_id"] for member in members)
-
-        await wait_until(has_forced_recovery)
-        await wait_until(has_all_leaders)
+        await self.force_recovery()
         await self.start_cluster()
         (directory,) = cluster.get_data_directory(3).glob(f"quarantine/lost-{arena_id % 10_000}-*")
         exit_code, output = await self.export_log(f"{directory}/")
@@ -79,15 +91,36 @@ class LogExportTest(BackupClusterTest):
         experiments = await self.check_command("experiment", "list", arena_id)
         self.assertEqual([experiment["name"] for experiment in experiments], ["Common"])
 
+    async def test_abandoned_log_keeps_the_shared_blobs_that_the_surviving_log_deletes(self):
+        cluster = self.cluster
+        # A snapshot covers this arena, so its blobs are in no log entry.
+        arena_id = 10001
+        await self.start_with_release_data()
+        replay = await self.check_command("replay", f"{arena_id}:1")
+        cluster.power_off_nodes([1, 3])
+        self.erase_sequencers([2])
+        cluster.start_nodes([1, 2])
+        await self.force_recovery()
+        cluster.start_nodes([3])
+        await self.wait_for_members(1, 2, 3)
+        data_directory = cluster.get_data_directory(3)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{arena_id}?delete_experiments=true")
+
+        async def are_blobs_deleted():
+            return not any(data_directory.glob(f"blobs/1/*/{arena_id}.*"))
+
+        await wait_until(are_blobs_deleted)
+        (directory,) = data_directory.glob("quarantine/lost-1-*")
+        exit_code, output = await self.export_log(directory)
+        self.assertEqual(exit_code, 0, output)
+        new_id = (await self.import_export())[arena_id]
+        self.assertEqual(await self.check_command("replay", f"{new_id}:1"), replay)
+
     async def test_log_of_a_member_that_was_declared_lost_is_exported_with_its_blobs(self):
         cluster = self.cluster
         # A snapshot covers this arena, so only the quarantine has its blobs.
         arena_id = 10001
-        cluster.power_off_nodes(cluster.node_ids)
-        install_release_data(cluster, "0.1.0/data", cluster.sequencers)
-        await migrate_directories(cluster, cluster.sequencers)
-        cluster.start_nodes(cluster.node_ids)
-        await self.wait_for_members(1, 2, 3)
+        await self.start_with_release_data()
         replay = await self.check_command("replay", f"{arena_id}:1")
         cluster.power_off_nodes(cluster.sequencers)
         cluster.start_nodes([1, 2])

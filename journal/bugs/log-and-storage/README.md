@@ -52,3 +52,4 @@ Consensus, recovery, upgrades, blobs and disks.
 - [A member that crashed before its first write counted as wiped](bug-unsynced-disk-id-counts-as-wiped.md)
 - [An upgrade from 0.1.0 took the cluster's own disks for foreign ones](bug-upgrade-without-known-commit.md)
 - [The scrub read the page cache](bug-scrub-reads-page-cache.md)
+- [An abandoned log lost the blobs that it shared with the surviving one](bug-quarantine-loses-shared-blobs.md)

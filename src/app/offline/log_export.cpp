@@ -16,22 +16,40 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Reads a blob of the log `partition` in `source`.
-Result<Bytes> read_source_file(const fs::path& source, const raft::StoredPartition& partition,
-                               const BlobKey& key) {
-  const bool is_quarantined = source.parent_path().filename() == "quarantine";
-  const fs::path data_directory = is_quarantined ? source.parent_path().parent_path() : source;
-  // A quarantined file is deleted once the member has an identical one in its current log.
-  fs::path path = data_directory / get_blob_directory(key) / key.name;
-  for (const uint64_t generation :
-       {get_generation(partition.log.value().log.get_last().term),
-        raft::get_banned_generation(partition.file.removal_count + 1)}) {
-    if (std::error_code error;
-        is_quarantined &&
-        fs::exists(data_directory / get_quarantine_path(key, generation), error)) {
-      path = data_directory / get_quarantine_path(key, generation);
+/// Reads a blob of the log `partition` in `source`. `is_from_older_release`: release 0.3.0 or an
+/// earlier one wrote that log.
+Result<Bytes> read_source_file(const fs::path& source, bool is_from_older_release,
+                               const raft::StoredPartition& partition, const BlobKey& key) {
+  if (source.parent_path().filename() != "quarantine") {
+    return read_text_file(source / get_blob_directory(key) / key.name, SIZE_MAX);
+  }
+  const fs::path data_directory = source.parent_path().parent_path();
+  const raft::StoredLog& stored = partition.log.value();
+  const uint64_t log_generation = get_generation(stored.log.get_last().term);
+  const uint64_t removal_generation = get_generation(stored.term);
+  // A later generation reuses names for other content, so its files are no substitute. But older
+  // releases deleted a quarantined file once the current log had an identical one.
+  fs::path path = is_from_older_release || log_generation == removal_generation
+                      ? data_directory / get_blob_directory(key) / key.name
+                      : data_directory / get_quarantine_path(key, log_generation);
+  const auto prefer_quarantine = [&](uint64_t generation) {
+    const fs::path candidate = data_directory / get_quarantine_path(key, generation);
+    if (std::error_code error; fs::exists(candidate, error)) {
+      path = candidate;
+    }
+  };
+  // The member's term may have been of a later generation than its last entry.
+  std::set<uint64_t> generations;
+  std::error_code error;
+  for (const auto& entry :
+       fs::directory_iterator(data_directory / get_quarantine_root(key.partition_id), error)) {
+    const uint64_t generation = std::strtoull(entry.path().filename().c_str(), nullptr, 10);
+    if (generation >= log_generation && generation < removal_generation) {
+      generations.insert(generation);
     }
   }
+  std::ranges::for_each(generations, prefer_quarantine);
+  prefer_quarantine(raft::get_banned_generation(partition.file.removal_count + 1));
   return read_text_file(path, SIZE_MAX);
 }
 
@@ -69,6 +87,7 @@ Result<pb::ArenaRecord> make_backup_record(const ReplayedPartition& partition, A
 
 struct LogExporter {
   fs::path source;
+  bool is_from_older_release = false;
   BackupDirectory backup;
   BackupManifest manifest{.is_export = true};
   LogExport result;
@@ -91,7 +110,7 @@ struct LogExporter {
           partition_id, log.get_last_index(), index));
     }
     ReplayedPartition partition(partition_id, log, [&](const BlobKey& key) {
-      return read_source_file(source, stored, key);
+      return read_source_file(source, is_from_older_release, stored, key);
     });
     TICKARENA_RETURN_IF_ERROR(partition.replay_through(log.get_commit_index()));
     std::map<ArenaId, Tick> committed_ticks;
@@ -129,13 +148,13 @@ Result<LogExport> export_logs(const fs::path& source, const std::string& backup_
   }
   const auto file_system = open_data_directory(source);
   TICKARENA_RETURN_IF_ERROR(file_system);
-  auto partitions = raft::read_stored_partitions(**file_system);
-  TICKARENA_RETURN_IF_ERROR(partitions);
-  std::erase_if(*partitions, [&](const auto& entry) {
+  Result<raft::StoredLogs> logs = raft::read_stored_logs(**file_system);
+  TICKARENA_RETURN_IF_ERROR(logs);
+  std::erase_if(logs->partitions, [&](const auto& entry) {
     return !entry.second.log || entry.first == kControllerPartitionId ||
            partition_id.value_or(entry.first) != entry.first;
   });
-  if (partitions->empty()) {
+  if (logs->partitions.empty()) {
     return make_error(
         ErrorCode::kNotFound, "{} has no log of {}", source.string(),
         partition_id ? fmt::format("partition_id={}", *partition_id) : "an arena partition");
@@ -147,10 +166,10 @@ Result<LogExport> export_logs(const fs::path& source, const std::string& backup_
     return make_error(ErrorCode::kConflict, "{} holds a backup already; use an empty directory",
                       backup_path);
   }
-  LogExporter exporter{fs::canonical(source), std::move(*backup)};
+  LogExporter exporter{fs::canonical(source), logs->needs_migration, std::move(*backup)};
   // A restore must recognize an interrupted export too.
   TICKARENA_RETURN_IF_ERROR(exporter.backup.write_manifest(exporter.manifest));
-  for (const auto& [id, partition] : *partitions) {
+  for (const auto& [id, partition] : logs->partitions) {
     TICKARENA_RETURN_IF_ERROR(exporter.export_partition(id, partition));
   }
   TICKARENA_RETURN_IF_ERROR(exporter.backup.write_manifest(exporter.manifest));

@@ -392,7 +392,7 @@ void BlobRepairer::store_copy(const BlobKey& key, Bytes file) {
     update_repair(key, [](Repair& repair) { repair = {}; });
     store_.run_operation(
         [key, copy](FileSystem& file_system) {
-          remove_quarantined_duplicates(file_system, key, *copy);
+          link_quarantined_duplicates(file_system, key, *copy);
           return key;
         },
         std::bind_front(&BlobRepairer::finish_attempt, this));

@@ -81,9 +81,16 @@ Result<void> move_files(FileSystem& file_system, const std::string& source_direc
   return file_system.sync_directory(source_directory);
 }
 
-void remove_duplicate(FileSystem& file_system, const std::string& path, ByteView file) {
-  if (const Result<Bytes> copy = read_file(file_system, path); copy && *copy == file) {
-    static_cast<void>(file_system.remove_file(path));
+/// Replaces the file `path` with a hard link to `source_path`. At each step, `path` names one of
+/// the two files.
+void replace_with_link(FileSystem& file_system, const std::string& source_path,
+                       const std::string& path) {
+  const std::string link_path = path + std::string(kTemporarySuffix);
+  // A crash can leave `link_path`, and so does a rename onto another link to the same file.
+  static_cast<void>(file_system.remove_file(link_path));
+  if (file_system.link_file(source_path, link_path)) {
+    static_cast<void>(file_system.rename_file(link_path, path));
+    static_cast<void>(file_system.remove_file(link_path));
   }
 }
 
@@ -135,11 +142,14 @@ std::optional<uint64_t> find_inherited_generation(FileSystem& file_system, const
   return std::nullopt;
 }
 
-void remove_quarantined_duplicates(FileSystem& file_system, const BlobKey& key, ByteView file) {
+void link_quarantined_duplicates(FileSystem& file_system, const BlobKey& key, ByteView file) {
   for (const uint64_t generation : list_generations(file_system, key.partition_id)) {
     // A failure only leaves a file that is not needed.
     static_cast<void>(file_system.remove_file(get_marker_path(key, generation)));
-    remove_duplicate(file_system, get_quarantine_path(key, generation), file);
+    const std::string path = get_quarantine_path(key, generation);
+    if (const Result<Bytes> copy = read_file(file_system, path); copy && *copy == file) {
+      replace_with_link(file_system, fmt::format("{}/{}", get_blob_directory(key), key.name), path);
+    }
   }
 }
 

@@ -30,7 +30,8 @@ Result<void> write_inheritance_marker(FileSystem& file_system, const BlobKey& ke
 [[nodiscard]] std::optional<uint64_t> find_inherited_generation(FileSystem& file_system,
                                                                 const BlobKey& key);
 
-/// Deletes the marker of `key`, and its quarantined copies that equal the durable `file`.
-void remove_quarantined_duplicates(FileSystem& file_system, const BlobKey& key, ByteView file);
+/// Deletes the marker of `key`, and replaces its quarantined copies that equal the durable `file`
+/// with hard links to that blob. They then need no space, and outlast its deletion.
+void link_quarantined_duplicates(FileSystem& file_system, const BlobKey& key, ByteView file);
 
 }  // namespace tickarena

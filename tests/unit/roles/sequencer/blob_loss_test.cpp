@@ -149,7 +149,9 @@ TEST_P(Quarantine, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
   simulation.run_for(15s);
   EXPECT_TRUE(branches.contains("blob.quarantined"));
   for (const NodeId node_id : kSequencerIds) {
-    EXPECT_EQ(count_files(node_id, ".scene"), 1);
+    // B's quarantine keeps a hard link.
+    EXPECT_EQ(count_files(node_id, ".scene"), node_id == node_b ? 2 : 1);
+    EXPECT_EQ(count_files(node_id, fmt::format("blobs/1/0/{}.scene", arena_id)), 1);
   }
   EXPECT_TRUE(are_members_healthy());
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
