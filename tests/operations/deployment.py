@@ -98,6 +98,17 @@ class DeploymentTest(unittest.TestCase):
         self.addCleanup(process.kill)
         return process
 
+    def start_local_cluster(self, data_directory: Path) -> subprocess.Popen:
+        """Runs `tickarena up`, and directs run_command() to it once it is ready."""
+        self.connection_options = ["--data-directory", data_directory]
+        command = [EXECUTABLE, "up", "--json", "--port=0", *self.connection_options]
+        process = self.start_process("up", command, subprocess.PIPE)
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.send_signal, signal.SIGINT)
+        summary = next(line for line in process.stdout if line.startswith(b"{"))
+        self.assertIn("url", json.loads(summary))
+        return process
+
     def read_log(self, name: object) -> str:
         return (self.directory / f"{name}.log").read_text()
 

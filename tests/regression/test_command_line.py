@@ -1,6 +1,5 @@
 """The command line's cluster selection, standard streams and token key file."""
 
-import json
 import os
 import signal
 import subprocess
@@ -79,10 +78,7 @@ class CommandLineTest(DeploymentTest):
         key_file = self.directory / "local/token.key"
         key_file.parent.mkdir()
         key_file.write_text(self.key)
-        command = [EXECUTABLE, "up", "--json", "--port=0", "--data-directory", key_file.parent]
-        process = self.start_process("up", command, subprocess.PIPE)
-        with process.stdout:
-            self.assertIn("url", json.loads(next(x for x in process.stdout if x.startswith(b"{"))))
-            process.send_signal(signal.SIGINT)
-            process.wait()
+        process = self.start_local_cluster(key_file.parent)
+        process.send_signal(signal.SIGINT)
+        process.wait()
         self.assertEqual(key_file.read_text(), f"{self.key}\n")

@@ -1,11 +1,8 @@
 """One arena that runs under each engine version in turn."""
 
-import json
-import signal
-import subprocess
 import tarfile
 
-from deployment import EXECUTABLE, REPOSITORY, DeploymentTest, wait_until
+from deployment import REPOSITORY, DeploymentTest, wait_until
 
 # Release 0.2.0 continued the data of 0.1.0: two students drove rovers in the arena, which was
 # paused while they moved, and all its ticks were saved as an experiment.
@@ -20,12 +17,7 @@ class EngineUpgradeTest(DeploymentTest):
         super().setUp()
         with tarfile.open(ARCHIVE_PATH) as archive:
             archive.extractall(self.directory)
-        self.connection_options = ["--data-directory", self.directory / "cluster"]
-        command = [EXECUTABLE, "up", "--json", "--port=0", *self.connection_options]
-        process = self.start_process("up", command, subprocess.PIPE)
-        self.addCleanup(process.communicate)
-        self.addCleanup(process.send_signal, signal.SIGINT)
-        self.assertIn("url", json.loads(next(x for x in process.stdout if x.startswith(b"{"))))
+        self.start_local_cluster(self.directory / "cluster")
 
     def check_replay(self, source):
         """Returns the last tick, its engine version and its state hash."""

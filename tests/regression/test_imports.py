@@ -1,7 +1,6 @@
 """What an import confirms, and what it keeps of its source."""
 
 import contextlib
-import json
 import signal
 import subprocess
 import tarfile
@@ -16,12 +15,7 @@ class ImportTest(DeploymentTest):
         super().setUp()
         with tarfile.open(RELEASE_DIRECTORY / "data.tar.xz") as archive:
             archive.extractall(self.directory)
-        self.connection_options = ["--data-directory", self.directory / "cluster"]
-        command = [EXECUTABLE, "up", "--json", "--port=0", *self.connection_options]
-        process = self.start_process("up", command, subprocess.PIPE)
-        self.addCleanup(process.communicate)
-        self.addCleanup(process.send_signal, signal.SIGINT)
-        self.assertIn("url", json.loads(next(x for x in process.stdout if x.startswith(b"{"))))
+        self.start_local_cluster(self.directory / "cluster")
 
     def test_repeated_import_does_not_confirm_a_deleted_experiment(self):
         import_command = ["experiment", "import", RELEASE_DIRECTORY / "lesson.experiment"]
