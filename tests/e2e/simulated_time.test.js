@@ -41,6 +41,15 @@ test("waitForSteps() counts running ticks and single steps, but no pause", async
   assert.equal(stepCounts.get(resume.tick + 9), stepCounts.get(pause.tick) + 11);
 });
 
+test("waitForSteps() counts a single step while no body is awake", async (t) => {
+  const { teacher } = await joinAsTeacher(t);
+  await teacher.setPaused(true);
+  const [startCount, wait] = [teacher.stepCount, teacher.waitForSteps(1)];
+  const step = await teacher.stepOnce();
+  assert.equal(teacher.stepCount, startCount + 1);
+  assert.ok((await wait).tick >= step.tick);
+});
+
 test("an argument that would make a program wait forever is refused", async (t) => {
   const { teacher } = await joinAsTeacher(t);
   await assert.rejects(async () => teacher.waitForTick(NaN), /tickCount=NaN/);

@@ -68,6 +68,17 @@ class BlockingTest(unittest.TestCase):
         start_tick = arena.tick_info.tick
         self.assertGreaterEqual(arena.wait_for_steps(5, TIMEOUT_S).tick, start_tick + 5)
 
+    def test_wait_for_steps_counts_a_single_step(self):
+        async def wait_for_single_step():
+            async with await join_arena_async(LINKS["teacher"], timeout_s=TIMEOUT_S) as teacher:
+                await teacher.set_paused(True)
+                wait = asyncio.create_task(teacher.wait_for_steps(1))
+                step = await teacher.step_once()
+                self.assertGreaterEqual((await asyncio.wait_for(wait, TIMEOUT_S)).tick, step.tick)
+                await teacher.set_paused(False)
+
+        asyncio.run(wait_for_single_step())
+
     def record_query_ticks(self, arena, query):
         """Returns the tick of each native query of `query()`, and lets ticks arrive after each."""
         connection, ticks = arena._connection, []

@@ -117,7 +117,7 @@ void BoundClient::add_failure(const Error& error) {
 
 void BoundClient::on_view_update(const client::ViewUpdate& update) {
   const view::View& view = *get_view_session().get_view();
-  step_counter_.add_update(update, view.get_properties().is_paused, view.has_decoded_motion());
+  step_counter_.add_update(update.generation, view.get_step_count());
   add_event("tick",
             fmt::format(R"(,"tick":{},"stateHash":"{:016x}","viewHash":"{:016x}","isSnapshot":{},)"
                         R"("generation":{},"stepCount":{})",

@@ -1,34 +1,31 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
-#include "client/core/view_session.hpp"
+#include "base/log_generation.hpp"
 
 namespace tickarena::client {
 
-/// Counts the ticks in which the world stepped since a view's first update: simulated time.
-///
-/// Frames carry no step count. So the ticks that a snapshot skips count if the world runs before
-/// and after them, and a single step of a paused world counts if a body is awake.
+/// Counts the world's steps since a view's first update: simulated time. A new log generation can
+/// take the world back, so its first update adds no step, and the count never decreases.
 class StepCounter {
  public:
-  void add_update(const ViewUpdate& update, bool is_paused, bool has_motion) {
-    if (!update.snapshot_reason) {
-      step_count_ += !is_paused || has_motion ? 1 : 0;
-    } else if (!is_paused && running_tick_ && update.generation == generation_) {
-      step_count_ += update.header.tick.value - running_tick_->value;
+  void add_update(LogGeneration generation, uint64_t world_step_count) {
+    if (generation == generation_) {
+      step_count_ += world_step_count - world_step_count_;
     }
-    generation_ = update.generation;
-    running_tick_ = is_paused ? std::nullopt : std::optional(update.header.tick);
+    generation_ = generation;
+    world_step_count_ = world_step_count;
   }
 
   [[nodiscard]] uint64_t get_step_count() const { return step_count_; }
 
  private:
   uint64_t step_count_ = 0;
-  LogGeneration generation_;
-  /// Of the last update, unless the world was paused.
-  std::optional<Tick> running_tick_;
+  /// These two are of the last update.
+  std::optional<LogGeneration> generation_;
+  uint64_t world_step_count_ = 0;
 };
 
 }  // namespace tickarena::client

@@ -145,7 +145,7 @@ ViewStatus ViewSession::get_status(Instant now) const {
   }
   const std::optional<protocol::StreamState> stream_state = get_primary().get_stream_state();
   if (!stream_state && now >= redirected_live_until_) {
-    return was_refused_ ? ViewStatus::kFull : ViewStatus::kConnecting;
+    return disconnected_status_;
   }
   switch (stream_state.value_or(protocol::StreamState::kLive)) {
     case protocol::StreamState::kLive:
@@ -239,7 +239,7 @@ void ViewSession::on_path_disconnected(Instant now, RouterPath& path) {
   if (is_primary(path)) {
     progress_deadline_ = kNever;
     slow_snapshot_at_ = link_slow_until_ = Instant::min();
-    was_refused_ = std::exchange(is_being_refused_, false);
+    disconnected_status_ = std::exchange(next_disconnected_status_, ViewStatus::kConnecting);
     if (!get_failure() && get_secondary().is_established()) {
       record_coverage("client.standby_promoted");
       swap_paths();
@@ -402,6 +402,9 @@ void ViewSession::handle_control_message(Instant now, RouterPath& path,
   } else if (const auto* redirect = std::get_if<protocol::Redirect>(&response)) {
     handle_redirect(now, path, *redirect);
   } else if (const auto* error = std::get_if<protocol::ConnectionError>(&response)) {
+    if (is_primary(path) && error->code == ErrorCode::kUnavailable && get_header()) {
+      next_disconnected_status_ = ViewStatus::kStale;
+    }
     path.handle_error(now, *error);
   }
 }
@@ -413,7 +416,9 @@ void ViewSession::handle_redirect(Instant now, RouterPath& path,
     if (get_status(now) == ViewStatus::kLive) {
       redirected_live_until_ = get_live_until();
     }
-    is_being_refused_ = redirect.url.empty() && redirect.retry_after_ms > 0;
+    if (redirect.url.empty() && redirect.retry_after_ms > 0) {
+      next_disconnected_status_ = ViewStatus::kFull;
+    }
   }
   path.reconnect(now, std::chrono::milliseconds(redirect.retry_after_ms), redirect.url);
 }

@@ -15,6 +15,7 @@ enum class ViewStatus : uint8_t {
   /// As kConnecting, after a router refused the viewer because no router has room.
   kFull,
   kLive,
+  /// Also replaces kConnecting while there is a view and the last router answered `unavailable`.
   kStale,
   /// See protocol::StreamState for these three.
   kPaused,
@@ -186,9 +187,9 @@ class ViewSession final : public CommandTransport, private PathOwner {
   uint32_t abandoned_count_ = 0;
   /// The view stays as recent as its previous router left it while it moves to another.
   Instant redirected_live_until_ = Instant::min();
-  /// Set while the primary connection ends with a refusal, and if the previous one did.
-  bool is_being_refused_ = false;
-  bool was_refused_ = false;
+  /// The status without a stream: after the primary connection that ends, and after the last one.
+  ViewStatus next_disconnected_status_ = ViewStatus::kConnecting;
+  ViewStatus disconnected_status_ = ViewStatus::kConnecting;
   /// Its id is 0 without a sensor.
   protocol::SetSensor sensor_;
   uint32_t last_sensor_id_ = 0;

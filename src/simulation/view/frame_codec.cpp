@@ -81,7 +81,7 @@ void encode_changes(ViewState& state, const TickChanges& changes, RangeEncoder& 
   if (encoder.code_bit(state.model.has_motion, has_motion)) {
     encode_motion(state, changes.poses, encoder);
   }
-  encoder.finish();
+  encoder.finish(state.extensions.assign(changes.extensions));
   advance_header(state, changes.tick, changes.state_hash);
 }
 
@@ -120,9 +120,9 @@ Result<void> View::apply_frame(ByteView frame) {
   TICKARENA_RETURN_IF_ERROR(read_frame_commands(reader));
 
   RangeDecoder decoder(reader.get_remaining());
-  const bool has_structure = code_structure(state, decoder, decoder, {});
-  state.has_decoded_motion = has_structure && decoder.code_bit(state.model.has_motion, false);
-  if (!has_structure || (state.has_decoded_motion && !decode_motion(state, decoder))) {
+  if (!code_structure(state, decoder, decoder, {}) ||
+      (decoder.code_bit(state.model.has_motion, false) && !decode_motion(state, decoder)) ||
+      !state.extensions.apply_trailer(decoder.get_trailer())) {
     return make_error(ErrorCode::kCorruptData, "frame tick={} holds an invalid value",
                       header->tick);
   }

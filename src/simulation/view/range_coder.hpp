@@ -63,11 +63,17 @@ class RangeEncoder {
     return value;
   }
 
-  /// Writes the shortest suffix that identifies the final interval when followed by zeros.
-  void finish() {
+  /// Writes the shortest suffix that identifies the final interval when followed by zeros. Appends
+  /// `trailer`, if any, behind the last byte that the decoder reads.
+  void finish(ByteView trailer = {}) {
     const uint64_t mask = std::bit_floor(range_) - 1;
     add_to_low((0 - low_) & mask);
     write_word(*output_, start_offset_, low_, has_carry_);
+    if (!trailer.empty()) {
+      // The decoder reads one word ahead.
+      output_->append(sizeof(uint32_t), '\0').append(trailer);
+      return;
+    }
     while (output_->size() > start_offset_ && output_->back() == 0) {
       output_->pop_back();
     }
@@ -133,6 +139,11 @@ class RangeDecoder {
     const uint64_t value = std::min(code_ / range, (uint64_t{1} << bit_count) - 1);
     narrow_range(range * value, range);
     return static_cast<uint32_t>(value);
+  }
+
+  /// After the last value, returns the argument of RangeEncoder::finish().
+  [[nodiscard]] ByteView get_trailer() const {
+    return input_.substr(std::min(offset_, input_.size()));
   }
 
  private:

@@ -117,10 +117,7 @@ bool decode_joints(ViewState& state, ObjectCoder<RangeDecoder>& object_coder) {
   return true;
 }
 
-}  // namespace
-
-Bytes View::save_snapshot() const {
-  const ViewState& state = *state_;
+Bytes encode_snapshot(const ViewState& state, ByteView trailer) {
   Bytes snapshot;
   ByteWriter writer(snapshot);
   write_frame_header(state.header, writer);
@@ -137,8 +134,18 @@ Bytes View::save_snapshot() const {
   for (Joint joint : state.joints) {
     object_coder.code_joint(joint);
   }
-  encoder.finish();
+  encoder.finish(trailer);
   return snapshot;
+}
+
+}  // namespace
+
+Bytes View::save_snapshot() const {
+  return encode_snapshot(*state_, state_->extensions.save_trailer());
+}
+
+Bytes View::save_snapshot_without_extensions() const {
+  return encode_snapshot(*state_, {});
 }
 
 Result<View> View::load_snapshot(ByteView snapshot) {
@@ -155,7 +162,8 @@ Result<View> View::load_snapshot(ByteView snapshot) {
   const bool has_valid_model = code_frame_model(decoder, state.model);
   object_coder.code_properties(state.properties);
   if (reader.has_failed() || !has_valid_model || !decode_bodies(state, decoder, object_coder) ||
-      !decode_joints(state, object_coder) || object_coder.has_failed()) {
+      !decode_joints(state, object_coder) || object_coder.has_failed() ||
+      !state.extensions.apply_trailer(decoder.get_trailer())) {
     return make_error(ErrorCode::kCorruptData, "snapshot tick={} holds an invalid value",
                       header->tick);
   }

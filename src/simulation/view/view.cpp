@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.hpp"
+#include "simulation/view/step_clock.hpp"
 #include "simulation/view/view_state.hpp"
 
 namespace tickarena::view {
@@ -19,6 +20,7 @@ void TickChanges::clear() {
   removed_joints.clear();
   removed_bodies.clear();
   poses.clear();
+  extensions.clear();
 }
 
 View::View() : state_(std::make_unique<ViewState>()) {
@@ -58,7 +60,7 @@ void View::prefetch(PrefetchStage stage) const {
 
 bool View::is_intact() const {
   return state_->compute_object_hash() == state_->object_hash &&
-         state_->compute_view_hash() == state_->header.view_hash;
+         state_->compute_view_hash() == state_->header.view_hash && state_->extensions.is_intact();
 }
 
 void View::inject_corruption(uint64_t seed) {
@@ -123,8 +125,21 @@ void View::visit_bodies(const std::function<void(const Body&, const Pose&)>& vis
   }
 }
 
-bool View::has_decoded_motion() const {
-  return state_->has_decoded_motion;
+void View::restore_extensions(std::span<const Extension> extensions) {
+  state_->extensions.assign(extensions);
+}
+
+ByteView View::get_extension(ExtensionId id) const {
+  return state_->extensions.get_data(id);
+}
+
+uint64_t View::get_extension_hash() const {
+  return state_->extensions.get_hash();
+}
+
+uint64_t View::get_step_count() const {
+  return decode_step_count(get_extension(ExtensionId::kStepClock), state_->header.tick,
+                           state_->properties.is_paused);
 }
 
 uint64_t View::get_structure_revision() const {

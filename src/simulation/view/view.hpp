@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/prefetch.hpp"
+#include "simulation/view/extensions.hpp"
 #include "simulation/view/frame_header.hpp"
 
 namespace tickarena::view {
@@ -40,6 +41,8 @@ struct TickChanges {
   /// The exact pose of every body that is awake, or that moved or fell asleep in this tick, in any
   /// order. May be empty while `properties.is_paused`, which holds every body still.
   std::vector<PoseUpdate> poses;
+  /// The current values, changed or not. An extension that is not listed keeps its value.
+  std::vector<Extension> extensions;
 
   /// Resets all fields and keeps the capacity of the vectors.
   void clear();
@@ -65,6 +68,9 @@ class View {
   [[nodiscard]] static Result<View> load_snapshot(ByteView snapshot);
   /// Equal views give equal bytes. Takes about 1 ms for 5,000 bodies.
   [[nodiscard]] Bytes save_snapshot() const;
+  /// These two serve checkpoints, whose world determines the extensions.
+  [[nodiscard]] Bytes save_snapshot_without_extensions() const;
+  void restore_extensions(std::span<const Extension> extensions);
 
   /// Applies `changes` and replaces the contents of `frame` with their encoding.
   void encode_frame(const TickChanges& changes, Bytes& frame);
@@ -85,6 +91,12 @@ class View {
 
   [[nodiscard]] const FrameHeader& get_header() const;
   [[nodiscard]] const ArenaProperties& get_properties() const;
+  /// Returns no bytes for an absent extension. The result is valid until the view changes.
+  [[nodiscard]] ByteView get_extension(ExtensionId id) const;
+  /// Covers all extensions, in constant time.
+  [[nodiscard]] uint64_t get_extension_hash() const;
+  /// Returns how often the world has stepped: simulated time. A fork continues its origin's count.
+  [[nodiscard]] uint64_t get_step_count() const;
   [[nodiscard]] size_t get_body_count() const;
   [[nodiscard]] size_t get_moving_body_count() const;
   /// In ascending order of id.
@@ -96,9 +108,6 @@ class View {
   void visit_bodies(const std::function<void(const Body&, const Pose&)>& visitor) const;
   /// Increases whenever this object gains or loses a body or joint. Not part of the shared state.
   [[nodiscard]] uint64_t get_structure_revision() const;
-  /// Returns true if the frame of the last apply_frame() had awake bodies. Not part of the shared
-  /// state.
-  [[nodiscard]] bool has_decoded_motion() const;
 
  private:
   std::unique_ptr<ViewState> state_;

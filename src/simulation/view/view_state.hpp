@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "simulation/view/body_table.hpp"
+#include "simulation/view/extensions.hpp"
 #include "simulation/view/frame_header.hpp"
 #include "simulation/view/frame_model.hpp"
 #include "simulation/view/predictor.hpp"
@@ -55,8 +56,7 @@ struct ViewState {
   /// The sum of the hashes of all body records and joints.
   uint64_t object_hash = 0;
   uint64_t structure_revision = 0;
-  /// Decoder only.
-  bool has_decoded_motion = false;
+  ExtensionSet extensions;
   /// Encoder only, for prefetching: resting bodies that the last frame's poses listed.
   struct ListedBody {
     BodyId id;

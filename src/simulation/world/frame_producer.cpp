@@ -2,6 +2,7 @@
 
 #include "simulation/formats/replica_checkpoint.hpp"
 #include "simulation/physics/moved_poses.hpp"
+#include "simulation/view/step_clock.hpp"
 
 namespace tickarena {
 namespace {
@@ -133,6 +134,12 @@ view::ArenaProperties describe_properties(const world::World& world) {
           .bounds_max = convert_vector(world.get_bounds().maximum)};
 }
 
+/// Each extension is a function of the world's hashed state alone, so checkpoints omit them.
+void describe_extensions(const world::World& world, std::vector<view::Extension>& extensions) {
+  extensions.push_back(view::encode_step_clock(world.get_engine().get_step_count(),
+                                               world.get_tick(), world.get_controls().is_paused));
+}
+
 }  // namespace
 
 Result<FrameProducer> FrameProducer::create(ByteView scene) {
@@ -151,7 +158,7 @@ Bytes FrameProducer::save() const {
   Bytes checkpoint;
   ByteWriter writer(checkpoint);
   writer.write(world::kReplicaCheckpointVersion);
-  writer.write_sized_bytes(view_.save_snapshot());
+  writer.write_sized_bytes(view_.save_snapshot_without_extensions());
   world_.save(checkpoint);
   return checkpoint;
 }
@@ -167,6 +174,9 @@ Result<FrameProducer> FrameProducer::load(ByteView checkpoint) {
     return make_error(ErrorCode::kCorruptData, "the view has tick={}, but the world has tick={}",
                       view->get_header().tick, world->get_tick());
   }
+  std::vector<view::Extension> extensions;
+  describe_extensions(*world, extensions);
+  view->restore_extensions(extensions);
   return FrameProducer(std::move(*world), std::move(*view));
 }
 
@@ -204,6 +214,7 @@ const view::TickChanges& FrameProducer::collect_changes(bool is_reset) const {
         {result.index, static_cast<uint8_t>(result.status), result.value});
   }
   changes.properties = describe_properties(world_);
+  describe_extensions(world_, changes.extensions);
   changes.is_reset = is_reset;
   if (is_reset) {
     add_all_objects(world_, changes);

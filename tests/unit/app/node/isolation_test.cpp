@@ -38,7 +38,7 @@ TEST_F(Isolation, FrozenSequencersSuspendAccessAndClientsResumeByThemselves) {
   EXPECT_EQ(count_accepting_nodes(), 0);
   test_.simulation.run_for(5min);
   for (const RecordingStudent* student : test_.students) {
-    EXPECT_EQ(student->client.get_view_status(), client::ViewStatus::kConnecting);
+    EXPECT_EQ(student->client.get_view_status(), client::ViewStatus::kStale);
   }
   for (const dst::SimulatedNode* sequencer : sequencers_) {
     sequencer->machine->set_paused(false);

@@ -5,21 +5,17 @@
 namespace tickarena::client {
 namespace {
 
-TEST(StepCounter, SkippedTicksCountOnlyBetweenRunningTicksOfOneGeneration) {
+TEST(StepCounter, CountsFromTheFirstUpdateAndContinuesInANewGeneration) {
   StepCounter counter;
-  const auto add_snapshot = [&](uint64_t tick, bool is_paused, uint64_t generation = 0) {
-    counter.add_update({.header = {.tick = {tick}},
-                        .snapshot_reason = protocol::SnapshotReason::kJoin,
-                        .generation = {generation}},
-                       is_paused, /*has_motion=*/false);
+  const auto add_update = [&](uint64_t generation, uint64_t world_step_count) {
+    counter.add_update({generation}, world_step_count);
     return counter.get_step_count();
   };
-  EXPECT_EQ(add_snapshot(100, false), 0);
-  EXPECT_EQ(add_snapshot(150, false), 50);
-  EXPECT_EQ(add_snapshot(200, true), 50);
-  EXPECT_EQ(add_snapshot(250, false), 50);
-  EXPECT_EQ(add_snapshot(10, false, 1), 50);
-  EXPECT_EQ(add_snapshot(11, false, 1), 51);
+  EXPECT_EQ(add_update(0, 100), 0);
+  EXPECT_EQ(add_update(0, 150), 50);
+  EXPECT_EQ(add_update(0, 150), 50);
+  EXPECT_EQ(add_update(1, 10), 50);
+  EXPECT_EQ(add_update(1, 11), 51);
 }
 
 }  // namespace
