@@ -47,12 +47,11 @@ linkage instead of one link left none. Gaps of 1,500 struck chains, in m, as med
 | Clearing the impulses after a large excess | Fixed those two. Of 5,400 fresh linkages, 4 still gain 2.3 to 106% |
 
 Treating springs as part of a clamped linkage changed none of those three. The guard can remove only kinetic energy, so what remains is
-the work of position corrections against gravity and springs. Rewinding positions would make the bound strict, but would leave a joint open
-for good, so it was not built.
+the work of position corrections against gravity and springs. [A reserve](energy-reserve.md) bounds that.
 
 ### Limiting the work of corrections (rejected; commit 4efd9ca9)
 
-The two changes below reduced the failures among 5,400 fresh linkages from 6 to 2. That is not a bound, so the engine is unchanged and E4 stays open.
+The two changes below reduced the failures among 5,400 fresh linkages from 6 to 2. That is not a bound.
 
 **Cause.** In the four traced seeds, a joint first opens by 9 to 30 cm. `MechanismSolver` then closes it, and that correction does work against
 springs (100195, 320179) or gravity (310643, 320336). The excess exceeds the kinetic energy, so the guard zeroes the velocities and discards

@@ -84,6 +84,7 @@ void write_body_variables(ByteWriter& writer, const State& state, BodyIndex inde
                                     (state.soft_bodies.contains(index) ? kSoftFlag : 0)));
   write_fields(writer, activity.strict_rest_step_count, activity.negligible_speed);
   writer.write(state.properties[index].energy_surplus);
+  writer.write(state.properties[index].energy_reserve);
 }
 
 bool is_interval_near(int32_t minimum, int32_t maximum, Fixed position) {
@@ -115,6 +116,10 @@ Result<void> read_body_variables(ByteReader& reader, EngineVersion version, Stat
       version == 3 ? kInitialEnergySurplus : reader.read<int64_t>();
   TICKARENA_RETURN_IF_ERROR(require(surplus >= -kEnergySurplusMax && surplus <= kEnergySurplusMax,
                                     "energy_surplus", index));
+  const int64_t reserve = state.properties[index].energy_reserve =
+      version == 3 ? kUnsettledEnergyReserve : reader.read<int64_t>();
+  TICKARENA_RETURN_IF_ERROR(require(
+      reserve >= -kEnergySurplusMax && reserve <= kPoweredEnergyReserve, "energy_reserve", index));
   TICKARENA_RETURN_IF_ERROR(
       require(is_bounded(body.motion.spin, state.bounds[index].traits.spin_max) &&
                   is_bounded(activity.velocity_change.x, kSubstepVelocityChangeMax) &&

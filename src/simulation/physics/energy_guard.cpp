@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "simulation/physics/bodies.hpp"
+#include "simulation/physics/energy_reserve.hpp"
+#include "simulation/physics/joints.hpp"
 #include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
@@ -135,6 +138,34 @@ void credit_initial_overlaps(State& state, ContactGraph& graph, IndexRange bodie
   }
 }
 
+BodyPath get_path(const State& state, const Workspace& workspace, BodyIndex index) {
+  const Body& body = state.bodies[index];
+  return {index, state.awake_bodies.contains(index)
+                     ? workspace.start_poses[index]
+                     : Pose{body.transform.position, body.motion.angle}};
+}
+
+/// Returns true if the present poses of `bodies` violate what MotionClamp has established.
+bool has_center_entry(const State& state, const Workspace& workspace, IndexRange bodies) {
+  for (const BodyIndex index : bodies) {
+    const BodyPath path = get_path(state, workspace, index);
+    const Box& swept = state.bounds[index].box;
+    const Box end = compute_resting_box(state.bodies[index]);
+    const Box box{std::min(swept.min_x, end.min_x), std::min(swept.min_y, end.min_y),
+                  std::max(swept.max_x, end.max_x), std::max(swept.max_y, end.max_y)};
+    for (const BodyIndex neighbor : query_bodies(state, box)) {
+      const BodyPath neighbor_path = get_path(state, workspace, neighbor);
+      if (neighbor != index && !is_collision_disabled(state, index, neighbor) &&
+          (find_center_entry(state, path, neighbor_path) ||
+           (state.properties[neighbor].type == BodyType::kDynamic &&
+            find_center_entry(state, neighbor_path, path)))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 /// Energies are doubled, and are a mass times two Fixed velocities.
@@ -142,6 +173,7 @@ struct EnergyGuard::Balance {
   void add_spring(const State& state, const Workspace& workspace, const Joint& joint) {
     const std::array<Int128, 2> energies = compute_spring_energies(state, workspace, joint);
     gain += energies[1] - energies[0];
+    spring_energy += std::min(energies[0], energies[1]);
     // The sum with the kinetic energy oscillates with the square of the phase of a substep.
     const int64_t phase = compute_angular_frequency(joint.definition) / kSubstepsPerSecond;
     for (const int time : {0, 1}) {
@@ -153,6 +185,7 @@ struct EnergyGuard::Balance {
   /// What the island had regained since its minimum before this step.
   Int128 surplus = 0;
   Int128 gain = 0;
+  Int128 spring_energy = 0;
   /// The part of its springs' energy that may be an error of integration, before and after.
   std::array<Int128, 2> spring_errors{};
 };
@@ -210,14 +243,17 @@ void EnergyGuard::begin_step(State& state, Workspace& workspace) {
   for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
     starts_[index] = {state.bodies[index].motion, state.bodies[index].activity};
     if (state.properties[index].energy_surplus == kInitialEnergySurplus) [[unlikely]] {
-      credit_initial_overlaps(state, workspace.graph,
-                              table.get_bodies(table.get_island(table.get_root(index))));
+      const Island& island = table.get_island(table.get_root(index));
+      credit_initial_overlaps(state, workspace.graph, table.get_bodies(island));
+      set_energy_reserves(state, workspace, island, kUnsettledEnergyReserve);
     }
   }
+  activate_energy_reserves(state, workspace);
 }
 
-void EnergyGuard::limit_surplus(State& state, const Workspace& workspace, const Island& island,
-                                const Balance& balance, const Boundary& boundary) const {
+bool EnergyGuard::limit_surplus(State& state, const Workspace& workspace, const Island& island,
+                                const Balance& balance, const Boundary& boundary,
+                                bool may_overdraw) const {
   const IndexRange bodies = workspace.island_table.get_bodies(island);
   const int64_t noise = kNoiseSpeed * kNoiseSpeed + 2 * kNoiseHeight * bound_gravity(state);
   Int128 allowance = 0;
@@ -235,9 +271,9 @@ void EnergyGuard::limit_surplus(State& state, const Workspace& workspace, const 
   const Int128 surplus_max =
       std::max(balance.surplus - balance.spring_errors[0], allowance) + balance.spring_errors[1];
   const Int128 excess = balance.surplus + balance.gain - surplus_max;
-  store_surplus(state, bodies, surplus_max + std::min<Int128>(excess, 0));
   if (excess <= 0) {
-    return;
+    store_surplus(state, bodies, surplus_max + excess);
+    return true;
   }
   const auto compute_relative_energy = [&](Vector2 velocity) {
     Int128 energy = 0;
@@ -254,6 +290,17 @@ void EnergyGuard::limit_surplus(State& state, const Workspace& workspace, const 
     velocity = {};
   }
   const Int128 energy = compute_relative_energy(velocity);
+  if (excess > energy && can_store_energy(state, island)) {
+    const std::optional<Int128> reserve = sum_energy_reserves(state, workspace, island);
+    if (reserve && !may_overdraw &&
+        surplus_max - balance.spring_errors[1] + excess - energy - *reserve >
+            (compute_potential_energy(state, bodies) + balance.spring_energy) /
+                kEnergyReserveDivisor) {
+      return false;
+    }
+    charge_energy_reserves(state, workspace, island, excess - energy);
+  }
+  store_surplus(state, bodies, surplus_max);
   const int32_t factor = energy > excess ? compute_ratio_root(energy - excess, energy) : 0;
   for (const BodyIndex index : bodies) {
     scale_motion(state.bodies[index].motion, velocity, factor);
@@ -262,6 +309,7 @@ void EnergyGuard::limit_surplus(State& state, const Workspace& workspace, const 
       excess > std::max(energy / 2, mass * kUnstableSpeed * kUnstableSpeed)) {
     clear_impulses(state, workspace, island);
   }
+  return true;
 }
 
 void EnergyGuard::limit_speeds(State& state, const Workspace& workspace, const Island& island,
@@ -291,7 +339,8 @@ void EnergyGuard::limit_speeds(State& state, const Workspace& workspace, const I
   }
 }
 
-void EnergyGuard::check_island(State& state, Workspace& workspace, const Island& island) const {
+bool EnergyGuard::check_island(State& state, Workspace& workspace, const Island& island,
+                               bool may_overdraw) const {
   const IndexRange bodies = workspace.island_table.get_bodies(island);
   Balance balance;
   bool has_force = false;
@@ -299,11 +348,13 @@ void EnergyGuard::check_island(State& state, Workspace& workspace, const Island&
     const auto& [motion, activity] = starts_[index];
     if ((activity.velocity_change.x | activity.velocity_change.y | activity.spin_change) != 0) {
       if (!island.touches_kinematic_body) {
-        return;
+        set_energy_reserves(state, workspace, island, kPoweredEnergyReserve);
+        return true;
       }
       has_force = true;
     }
-    const BodyProperties& properties = state.properties[index];
+    BodyProperties& properties = state.properties[index];
+    properties.energy_reserve = std::min(properties.energy_reserve, kUnsettledEnergyReserve);
     balance.surplus += Int128{properties.mass} * properties.energy_surplus;
     balance.gain += Int128{properties.mass} *
                     (compute_speed_square(state.bodies[index].motion) -
@@ -312,7 +363,8 @@ void EnergyGuard::check_island(State& state, Workspace& workspace, const Island&
   for (const uint32_t joint_index : workspace.island_table.get_joints(island)) {
     const Joint& joint = state.joints[joint_index];
     if (joint.constants.motor_speed != 0 && joint.definition.motor_force_max != 0) {
-      return;
+      set_energy_reserves(state, workspace, island, kPoweredEnergyReserve);
+      return true;
     }
     if (joint.definition.type == JointType::kSpring) {
       balance.add_spring(state, workspace, joint);
@@ -321,28 +373,81 @@ void EnergyGuard::check_island(State& state, Workspace& workspace, const Island&
   if (balance.gain <= 0 && balance.surplus > 0) {
     store_surplus(state, bodies, std::max<Int128>(balance.surplus + balance.gain, 0));
   }
+  if (can_store_energy(state, island)) {
+    if (const Int128 gain = balance.gain + std::max<Int128>(balance.surplus, 0); gain < 0) {
+      charge_energy_reserves(state, workspace, island, gain);
+    }
+  }
   if (balance.gain <= 0 && !island.touches_kinematic_body) {
-    return;
+    return true;
   }
   const Boundary boundary(state, workspace, island);
-  if (boundary.speed == 0 && !has_force && balance.gain > 0) {
-    limit_surplus(state, workspace, island, balance, boundary);
-  } else if (boundary.speed != 0 && boundary.has_two_bodies &&
-             (balance.gain > 0 || boundary.has_loaded_kinematic_contact)) {
+  if (boundary.speed == 0 && !has_force) {
+    return balance.gain <= 0 ||
+           limit_surplus(state, workspace, island, balance, boundary, may_overdraw);
+  }
+  set_energy_reserves(state, workspace, island, kPoweredEnergyReserve);
+  if (boundary.speed != 0 && boundary.has_two_bodies &&
+      (balance.gain > 0 || boundary.has_loaded_kinematic_contact)) {
     limit_speeds(state, workspace, island, boundary);
   }
+  return true;
+}
+
+void EnergyGuard::revert_corrections(State& state, Workspace& workspace, const Island& island) {
+  const IndexRange bodies = workspace.island_table.get_bodies(island);
+  solved_bodies_.clear();
+  for (const BodyIndex index : bodies) {
+    solved_bodies_.push_back(state.bodies[index]);
+  }
+  // The relaxation has removed the corrections from the velocities.
+  for (const int substep_count : {kSubstepCount, 0}) {
+    for (const BodyIndex index : bodies) {
+      const Motion& start = starts_[index].motion;
+      const Motion& end = state.bodies[index].motion;
+      const auto integrate = [&](Fixed from, Fixed to) { return (from + to) * substep_count / 2; };
+      displace_body(workspace.start_poses[index],
+                    {{integrate(start.velocity.x, end.velocity.x),
+                      integrate(start.velocity.y, end.velocity.y)},
+                     integrate(start.spin, end.spin)},
+                    state.bodies[index]);
+    }
+    if (!has_center_entry(state, workspace, bodies) && check_island(state, workspace, island)) {
+      return;
+    }
+  }
+  // A body of another island is in the way. The island repays the debt before any further gain.
+  const Body* solved_body = solved_bodies_.data();
+  for (const BodyIndex index : bodies) {
+    state.bodies[index] = *solved_body++;
+  }
+  check_island(state, workspace, island, /*may_overdraw=*/true);
 }
 
 void EnergyGuard::limit_gains(State& state, Workspace& workspace) {
   const IslandTable& table = workspace.island_table;
   for (const uint16_t root : table.get_roots()) {
-    check_island(state, workspace, table.get_island(root));
+    if (const Island& island = table.get_island(root); !check_island(state, workspace, island))
+        [[unlikely]] {
+      uint16_t& first_index = overdrawn_indices_.emplace_back(root);
+      for (const uint16_t index : table.get_bodies(island)) {
+        if (state.properties[index].id < state.properties[first_index].id) {
+          first_index = index;
+        }
+      }
+    }
   }
+  // Two such islands may be neighbors, and the order of the roots depends on distant bodies.
+  sort_by_id(overdrawn_indices_, state.properties);
+  for (const BodyIndex index : overdrawn_indices_) {
+    revert_corrections(state, workspace, table.get_island(table.get_root(index)));
+  }
+  overdrawn_indices_.clear();
   // The clamp may have shortened the fall of a body without a constraint.
   workspace.motion_clamp.get_clamped_bodies().for_each([&](BodyIndex index) {
     if (const Island& island = table.get_island(table.get_root(index));
         (island.contacts.count | island.joints.count) == 0) {
-      check_island(state, workspace, island);
+      check_island(state, workspace, island, /*may_overdraw=*/true);
     }
   });
   for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {

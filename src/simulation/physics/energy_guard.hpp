@@ -12,8 +12,12 @@ struct Workspace;
 /// Compares each island's energy before and after a step, whichever methods have solved it.
 ///
 /// An unpowered island loses what it has regained beyond a small allowance. That is a bound on the
-/// sum over steps, so an error that oscillates costs no energy. In an island that a kinematic body
-/// may jam against another immovable body, the gain must not eject a body.
+/// sum over steps, so an error that oscillates costs no energy. If it has too
+/// little kinetic energy for that, and its reserve is exhausted (see energy_reserve.hpp), the
+/// step's position corrections are reverted.
+///
+/// In an island that a kinematic body may jam against another immovable body, the gain must not
+/// eject a body.
 class EnergyGuard {
  public:
   /// Follows IslandTable::find_islands(), before any manifold or velocity is modified.
@@ -29,14 +33,23 @@ class EnergyGuard {
   struct Balance;
   struct Boundary;
 
-  void check_island(State& state, Workspace& workspace, const Island& island) const;
-  void limit_surplus(State& state, const Workspace& workspace, const Island& island,
-                     const Balance& balance, const Boundary& boundary) const;
+  /// Both return false, and change nothing, if the poses would overdraw the island's reserve and
+  /// `may_overdraw` is not set.
+  bool check_island(State& state, Workspace& workspace, const Island& island,
+                    bool may_overdraw = false) const;
+  bool limit_surplus(State& state, const Workspace& workspace, const Island& island,
+                     const Balance& balance, const Boundary& boundary, bool may_overdraw) const;
+  /// Gives the island the poses to which its velocities alone lead, or else its start poses.
+  void revert_corrections(State& state, Workspace& workspace, const Island& island);
   void limit_speeds(State& state, const Workspace& workspace, const Island& island,
                     const Boundary& boundary) const;
 
   /// By body index. Zero between steps, as for a body that wakes within one.
   std::vector<Start> starts_ = std::vector<Start>(kBodyCountMax);
+  /// The body with the lowest id of each island that awaits revert_corrections().
+  std::vector<uint16_t> overdrawn_indices_;
+  /// The bodies of that island as the solver has left them.
+  std::vector<Body> solved_bodies_;
 };
 
 }  // namespace tickarena::physics

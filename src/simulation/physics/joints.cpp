@@ -145,6 +145,7 @@ void disturb_bodies(State& state, const Joint& joint) {
     if (state.properties[index].type != BodyType::kStatic) {
       wake_island(state, index);
       state.bodies[index].activity.reset_rest_counts();
+      state.properties[index].energy_reserve = kUnsettledEnergyReserve;
       state.unpaired_bodies.insert(index);
     }
   }

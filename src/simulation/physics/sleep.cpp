@@ -106,6 +106,7 @@ void wake_region(State& state, const Box& box) {
       wake_island(state, index);
       state.unpaired_bodies.insert(index);
       state.bodies[index].activity.reset_rest_counts();
+      state.properties[index].energy_reserve = kUnsettledEnergyReserve;
     }
   }
 }

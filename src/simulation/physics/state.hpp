@@ -95,6 +95,8 @@ struct BodyProperties {
   /// minimum, as the square of a Fixed velocity. Negative while it may rise out of an initial
   /// overlap.
   int64_t energy_surplus = kInitialEnergySurplus;
+  /// In the same unit; see energy_reserve.hpp.
+  int64_t energy_reserve = kUnsettledEnergyReserve;
   /// Zero if the index is free.
   BodyId id;
   Fixed density = 0;

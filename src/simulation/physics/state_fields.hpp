@@ -44,6 +44,7 @@ template <typename Visitor>
   visit("box.max_x", box.max_x);
   visit("box.max_y", box.max_y);
   visit("energy_surplus", state.properties[index].energy_surplus);
+  visit("energy_reserve", state.properties[index].energy_reserve);
 }
 
 template <typename Visitor>

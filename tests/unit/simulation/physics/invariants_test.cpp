@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "random_scene.hpp"
 
 namespace tickarena::physics {
@@ -58,9 +56,18 @@ TEST(Invariants, HoldWhenAProjectileStrikesALinkage) {
   run_trials(150, {30'348, 140'029, 200'226, 220'179}, check_struck_linkage);
 }
 
-TEST(KnownError, OverloadedLinkageRegainsEnergyAsItsJointsClose) {
-  Trial trial(420'407);
-  EXPECT_NONFATAL_FAILURE(check_struck_linkage(trial), "energy_gain");
+TEST(Invariants, HoldWhenCorrectionsDoMoreWorkThanTheKineticEnergy) {
+  run_trials(0, {411'710, 420'407, 600'247}, check_struck_linkage);
+}
+
+TEST(Invariants, EnergyLimitLetsANewJointLiftItsLoad) {
+  TestWorld world(kSideView);
+  const BodyIndex load = world.add_body({.shape = make_ball(0.1), .position = to_fixed(5, 0.1)});
+  const BodyIndex floor = world.add_floor();
+  world.run_for(0.2);
+  world.add_joint(floor, load, {.type = JointType::kRevolute, .anchor_a = to_fixed(5, 1.5)});
+  world.run_for(2);
+  EXPECT_NEAR(world.get_sample(load).y, 1, 0.001);
 }
 
 TEST(Invariants, HoldUnderMotors) {

@@ -1,0 +1,142 @@
+#include "simulation/physics/energy_reserve.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "simulation/physics/joints.hpp"
+#include "simulation/physics/workspace.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+/// In m or rad.
+constexpr Fixed kSettledJointErrorMax = to_fixed(0.002);
+constexpr Fixed kSettledOverlapMax = to_fixed(0.01);
+
+bool is_joint_closed(const State& state, const Joint& joint) {
+  const JointDefinition& definition = joint.definition;
+  const Body& a = state.bodies[joint.body_indices[0]];
+  const Body& b = state.bodies[joint.body_indices[1]];
+  const Vector2 offset = b.transform.position + rotate(definition.anchor_b, b.transform.rotation) -
+                         a.transform.position - rotate(definition.anchor_a, a.transform.rotation);
+  const Fixed angle =
+      multiply(static_cast<int32_t>(b.motion.angle - a.motion.angle - joint.reference_angle),
+               to_fixed(kRadiansPerTurn), 32);
+  const auto is_small = [](Fixed error) { return std::abs(error) <= kSettledJointErrorMax; };
+  const auto is_within_limits = [&](Fixed position) {
+    return !definition.has_limits ||
+           is_small(position -
+                    std::clamp(position, definition.lower_limit, definition.upper_limit));
+  };
+  switch (definition.type) {
+    case JointType::kDistance:
+      return is_small(compute_length(offset) - compute_held_length(state, joint));
+    case JointType::kRevolute:
+      return is_small(compute_length(offset)) && is_within_limits(angle);
+    case JointType::kWeld:
+      return is_small(compute_length(offset)) && is_small(angle);
+    case JointType::kPrismatic: {
+      const Vector2 local =
+          rotate_inverse(offset, rotate(joint.constants.axis, a.transform.rotation));
+      return is_small(local.y) && is_small(angle) && is_within_limits(local.x);
+    }
+    case JointType::kSpring:
+      break;
+  }
+  return true;
+}
+
+bool is_island_settled(const State& state, const Workspace& workspace, const Island& island) {
+  bool is_settled = true;
+  for (const uint32_t index : workspace.island_table.get_joints(island)) {
+    is_settled = is_settled && is_joint_closed(state, state.joints[index]);
+  }
+  const ContactGraph& graph = workspace.graph;
+  for (const uint32_t index : workspace.island_table.get_contacts(island)) {
+    is_settled = is_settled &&
+                 get_least_separation(graph.get_contacts()[index], graph.get_manifolds()[index]) >=
+                     -kSettledOverlapMax;
+  }
+  return is_settled;
+}
+
+}  // namespace
+
+void set_energy_reserves(State& state, const Workspace& workspace, const Island& island,
+                         int64_t reserve) {
+  for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
+    state.properties[index].energy_reserve = reserve;
+  }
+}
+
+void activate_energy_reserves(State& state, const Workspace& workspace) {
+  if (workspace.joint_indices.empty() && state.settings.gravity == Vector2{}) {
+    return;
+  }
+  const IslandTable& table = workspace.island_table;
+  for (const uint16_t root : table.get_roots()) {
+    const Island& island = table.get_island(root);
+    if (!can_store_energy(state, island)) {
+      continue;
+    }
+    bool is_settled = false;
+    for (const BodyIndex index : table.get_bodies(island)) {
+      int64_t& reserve = state.properties[index].energy_reserve;
+      if (reserve != kUnsettledEnergyReserve) {
+        continue;
+      }
+      is_settled = is_settled || is_island_settled(state, workspace, island);
+      if (!is_settled) {
+        break;
+      }
+      reserve = 0;
+    }
+  }
+}
+
+std::optional<Int128> sum_energy_reserves(const State& state, const Workspace& workspace,
+                                          const Island& island) {
+  Int128 sum = 0;
+  for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
+    const BodyProperties& properties = state.properties[index];
+    if (properties.energy_reserve > kEnergySurplusMax) {
+      return std::nullopt;
+    }
+    sum += Int128{properties.mass} * properties.energy_reserve;
+  }
+  return sum;
+}
+
+void charge_energy_reserves(State& state, const Workspace& workspace, const Island& island,
+                            Int128 gain) {
+  const std::optional<Int128> reserve = sum_energy_reserves(state, workspace, island);
+  if (!reserve) {
+    return;
+  }
+  const Int128 full_gain = std::max(gain, std::min<Int128>(*reserve, 0));
+  Int128 mass = 0;
+  for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
+    mass += state.properties[index].mass;
+  }
+  const Int128 sum = *reserve - full_gain - (gain - full_gain) / kEnergyReserveDivisor;
+  set_energy_reserves(
+      state, workspace, island,
+      static_cast<int64_t>(std::clamp<Int128>(sum / mass, -kEnergySurplusMax, kEnergySurplusMax)));
+}
+
+Int128 compute_potential_energy(const State& state, IndexRange bodies) {
+  const int64_t gravity = compute_length(state.settings.gravity);
+  Int128 energy = 0;
+  Int128 mass = 0;
+  int64_t potential_min = 0;
+  for (const BodyIndex index : bodies) {
+    const int64_t potential = -dot(state.settings.gravity, state.bodies[index].transform.position);
+    potential_min =
+        std::min(potential_min, potential - gravity * state.bounds[index].traits.inner_radius);
+    energy += Int128{state.properties[index].mass} * potential;
+    mass += state.properties[index].mass;
+  }
+  return 2 * (energy - mass * potential_min);
+}
+
+}  // namespace tickarena::physics
