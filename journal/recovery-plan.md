@@ -59,7 +59,8 @@ a sequencer that has it is fenced, so a healthy majority in a map without the pl
 and any forced node. Removing any one of 13 safeguards violates it. The schedule `rival_survivors` passed 500 seeds, and with the fence removed
 it lost an acknowledged command at seed 3.
 
-`--full` has the bounds of 0.3.0: three restarts and an election, with three members and with five.
+`--full` has the bounds of 0.3.0, with three restarts. Three members with an election have 286 million states, and five without one 86 million.
+Five with an election exceed 16 GB: the first 456 million states, in 71 minutes, have no violation, and the script reports that search as incomplete.
 
 After the sequencer was split into libraries, the planted bug `ignore_log_generation` first gave different ticks at seed 911. It changed a header for one library only,
 so the history server refused every replica's fetch, and views failed instead of differing. It now changes a source file, and is reported at seed 19.
