@@ -104,6 +104,27 @@ struct ProcessUsage {
   uint64_t cpu_set_id = 0;
 };
 
+/// Of the calling thread, since it started.
+struct ThreadTimes {
+  Duration cpu_time{};
+  /// Spent runnable, while other threads had the CPUs.
+  Duration run_queue_time{};
+};
+
+/// Of all CPUs of the host, since its boot, in the kernel's unit.
+struct HostTimes {
+  /// Includes `stolen_time`.
+  uint64_t busy_time = 0;
+  uint64_t stolen_time = 0;
+};
+
+/// The TCP data segments of a stream, in both directions. The counts wrap around.
+struct SegmentCounts {
+  uint32_t total_count = 0;
+  /// Retransmitted, or received out of order.
+  uint32_t lost_count = 0;
+};
+
 /// One event loop: everything that a core may use of the outside world. Production runs cores on
 /// sockets, threads and files (src/runtime); tests run them on a seeded simulation
 /// (tests/support).
@@ -122,6 +143,8 @@ class Environment {
   /// Cryptographically random in production.
   virtual uint64_t generate_random() = 0;
   [[nodiscard]] virtual ProcessUsage get_process_usage() const = 0;
+  [[nodiscard]] virtual ThreadTimes get_thread_times() const { return {}; }
+  [[nodiscard]] virtual HostTimes get_host_times() const { return {}; }
 
   /// Pollers run in reverse order of addition: a layer that was constructed earlier, such as a
   /// transport, flushes what the layers above it produced in the same iteration.
@@ -149,6 +172,7 @@ class Environment {
   /// Returns the common name of the verified certificate of the stream's other end, or an empty
   /// string if it has none.
   [[nodiscard]] virtual std::string get_peer_name(StreamId stream_id) = 0;
+  [[nodiscard]] virtual SegmentCounts get_segment_counts(StreamId /*stream_id*/) { return {}; }
   /// Returns true while connections wait to be accepted because TLS handshakes, which run at a low
   /// priority, lack CPU time.
   [[nodiscard]] virtual bool has_handshake_backlog() const { return false; }

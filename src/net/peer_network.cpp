@@ -203,6 +203,9 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   [[nodiscard]] const std::map<NodeId, Link*>& get_open_links() const { return open_links_; }
+  [[nodiscard]] SegmentCounts get_segment_counts(const Link& link) const {
+    return environment_.get_segment_counts(link.stream_id);
+  }
   PeerRelay& get_relay() { return relay_; }
   [[nodiscard]] const peer_wire::Hello& get_identity() const { return identity_; }
 
@@ -672,6 +675,12 @@ std::optional<Incarnation> PeerNetwork::get_incarnation(NodeId node_id) const {
   }
   const Link* link = implementation_->find_open_link(node_id);
   return link == nullptr ? std::nullopt : std::optional(link->incarnation);
+}
+
+SegmentCounts PeerNetwork::get_segment_counts(NodeId node_id) const {
+  const Link* link = implementation_->find_open_link(node_id);
+  return link == nullptr || link->is_relayed ? SegmentCounts{}
+                                             : implementation_->get_segment_counts(*link);
 }
 
 size_t PeerNetwork::get_queued_bytes(NodeId node_id, Lane lane) const {

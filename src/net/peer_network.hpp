@@ -109,6 +109,8 @@ class PeerNetwork {
   [[nodiscard]] std::vector<NodeId> get_connected_nodes() const;
   /// Returns the process incarnation of the connected (or local) node `node_id`.
   [[nodiscard]] std::optional<Incarnation> get_incarnation(NodeId node_id) const;
+  /// Returns zeros unless `node_id` has a direct link.
+  [[nodiscard]] SegmentCounts get_segment_counts(NodeId node_id) const;
   /// Returns the bytes queued for `node_id` in `lane`, for flow control.
   [[nodiscard]] size_t get_queued_bytes(NodeId node_id, Lane lane) const;
   /// Returns the earliest local time at which the clock of the connected node `node_id` can have
