@@ -69,7 +69,7 @@ check that every arena ticks at the end (241 and 31 of 2,000 did not).
 ## A cheaper generator
 
 The generator shares its cores with the nodes, so its cost and its queueing count as their latency. The goal was half the cost, with the real client core for every viewer.
-Three changes gained a quarter: student processes poll every 300 us (spectators: 1 ms), with timers on the same wake-ups; a deadline that recedes with each frame
+Three changes gained 15 to 25%: student processes poll every 300 us (spectators: 1 ms), with timers on the same wake-ups; a deadline that recedes with each frame
 no longer fires (`DeadlineQueue`); and a message prefetches its client, observer and view. Polling delays a command and a read by one interval and the timer slack each, so it errs only upward.
 
 Alternating runs of 30 uneven classrooms without TLS, on four cores of a shared machine:
@@ -78,6 +78,10 @@ Alternating runs of 30 uneven classrooms without TLS, on four cores of a shared 
 |---|---|---|---|
 | Before | 0.72, 0.70, 0.68 | 23.9, 21.7, 27.1 | 0.07 / 2.6-3.2 |
 | After | 0.53, 0.49, 0.54 | 19.5, 18.6, 19.1 | 0.23 / 1.0-1.3 |
+
+The unchanged simulators also took 11% less in the second row; relative to them the gain is 16%. A later series removed one change at a time:
+0.63, 0.62 and 0.57 cores with all; 0.63, 0.63 and 0.65 with the former poll intervals; 0.66, 0.63 and 0.64 without prefetching.
+So each gains about 5% at this size, which is near the noise. The timers were not measured alone.
 
 The remaining profile is flat, and 54% of it is the kernel: `recv` 20%, of which 13 points send and process its ACK; `send` 12%; task switches 11%; `epoll_wait` 7%.
 Polling also spares the routers a wake-up per write, so compare servers only under one generator.

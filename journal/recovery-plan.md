@@ -61,6 +61,7 @@ it lost an acknowledged command at seed 3.
 
 `--full` has the bounds of 0.3.0, with three restarts. Three members with an election have 286 million states, and five without one 86 million.
 Five with an election exceed 16 GB: the first 456 million states, in 71 minutes, have no violation, and the script reports that search as incomplete.
+With two restarts it completes, with 222 million states.
 
 After the sequencer was split into libraries, the planted bug `ignore_log_generation` first gave different ticks at seed 911. It changed a header for one library only,
 so the history server refused every replica's fetch, and views failed instead of differing. It now changes a source file, and is reported at seed 19.
