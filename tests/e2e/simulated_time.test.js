@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { joinArena } from "tickarena";
 import { clickButton, joinInBrowser, useClusterAndBrowser, waitForText } from "./browser.js";
 import { getRepositoryPath, waitUntil } from "./cluster.js";
+import { startFaultProxy } from "./fault_proxy.js";
 
 const fixture = useClusterAndBrowser();
 const example = await readFile(
@@ -48,6 +49,25 @@ test("waitForSteps() counts a single step while no body is awake", async (t) => 
   const step = await teacher.stepOnce();
   assert.equal(teacher.stepCount, startCount + 1);
   assert.ok((await wait).tick >= step.tick);
+});
+
+test("stepCount is exact after a snapshot that skips a pause", async (t) => {
+  const { links, teacher } = await joinAsTeacher(t);
+  const proxy = await startFaultProxy(t, links.student);
+  const student = await joinArena(proxy.link);
+  t.after(() => student.close());
+  const countPausedTicks = () => student.tickInfo.tick - student.stepCount;
+  const startCount = countPausedTicks();
+  proxy.isRefusing = true;
+  student.resync();
+  const pause = await teacher.setPaused(true);
+  await teacher.waitForTick(5);
+  const resume = await teacher.setPaused(false);
+  // A router reuses a snapshot for 30 ticks.
+  await teacher.waitForTick(31);
+  proxy.isRefusing = false;
+  await waitUntil(() => student.tickInfo.tick > resume.tick);
+  assert.equal(countPausedTicks() - startCount, resume.tick - pause.tick);
 });
 
 test("an argument that would make a program wait forever is refused", async (t) => {
