@@ -66,7 +66,12 @@ bool extend_box(State& state, BodyIndex index, const Pose& start) {
   const Body& body = state.bodies[index];
   // A corner leaves its chord by less than half its arc times the turn in radians.
   const int64_t turn = std::abs(int64_t{static_cast<int32_t>(body.motion.angle - start.angle)});
-  const int32_t padding = narrow((turn * compute_arc_max(body, start.angle)) >> (30 + kBoxShift));
+  // It also stays within the body's radius, the arc of one radian. A checkpoint limits a box's
+  // size.
+  constexpr Angle kOneRadian = 683'565'276;
+  const int64_t radius = compute_arc_max(body, body.motion.angle - kOneRadian);
+  const int64_t deviation = (turn * compute_arc_max(body, start.angle)) >> 30;
+  const int32_t padding = narrow(std::min(deviation, radius) >> kBoxShift);
   const Box end = compute_resting_box(body);
   Box& box = state.bounds[index].box;
   if (std::max({box.min_x - end.min_x, box.min_y - end.min_y, end.max_x - box.max_x,
