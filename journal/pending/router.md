@@ -25,3 +25,6 @@ real processes and a paired benchmark. A prototype that also removed two other w
 
 `InputScheduler` is the client core's part. It needs a request and an event in the binding, a wait in both SDKs, and a use in `web/src/steering.ts`.
 It follows the frames' arrival times, because the converted closing times drift by 5 ms between probes.
+
+`held-outcomes.patch` fails `SharedConnection.AcknowledgementWaitsOnlyForAFutureFrameAndOnlyForALimitedTime`, probably because it also holds
+acknowledgements whose frame has already left.

@@ -1,0 +1,13 @@
+# Pending work
+
+Patches that have not passed the checks. Apply one with `git apply --3way`, and delete it once it is merged.
+
+| Patch | State |
+|---|---|
+| `stalled-islands` | Frees five of the six seeds of known issue E5. Fails `Approximation.SmallBodyOnLongLeversGainsEnergy` |
+| `projection-travel` | Limits how far a joint projection moves a body, because queries assume 2 m per step. No test shows the need |
+| `rules` | Matches; see [rules.md](rules.md). The WebAssembly build fails |
+| `admission` | Admission queue, shedding and zone reserve. Passes 60 simulation seeds and `smoke`; other real-process suites have not run |
+| `slow-nodes` | Eviction of slow, lossy and flapping sequencers and routers. Unverified |
+| `shared-stalls`, `input-deadline`, `held-outcomes` | See [router.md](router.md) |
+| `shared-port` | The new files of an SNI acceptor for port 443, never compiled. Missing: `SharedPortOptions`, `open_listeners`, a channel listener in `SocketStreams`, the keys `client.shared_address`, `fallback_address` and `link_url`, `init --domain`, and tests |
