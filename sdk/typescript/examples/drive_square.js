@@ -10,19 +10,32 @@ async function driveFor(left, right, durationTicks) {
   await arena.waitForSteps(durationTicks);
 }
 
-async function turnLeft(angle) {
-  for (let remainingAngle = angle; Math.abs(remainingAngle) > 0.02;) {
-    const startAngle = arena.getRover().angle;
-    const speed = Math.max(-1, Math.min(1, remainingAngle));
-    await driveFor(-speed, speed, 3);
-    // Angles wrap around at ±π.
-    const change = arena.getRover().angle - startAngle;
-    remainingAngle -= Math.atan2(Math.sin(change), Math.cos(change));
+// A late command lets the rover coast, so it brakes, measures at rest, and corrects the error.
+async function move(amount, leftFactor, rightFactor, measureChange) {
+  for (let remaining = amount; Math.abs(remaining) > 0.02;) {
+    const start = arena.getRover();
+    const speed = Math.max(-1.6, Math.min(1.6, remaining)) / 0.55;
+    await driveFor(leftFactor * speed, rightFactor * speed, 30);
+    await driveFor(0, 0, 10);
+    remaining -= measureChange(start, arena.getRover());
   }
 }
 
+async function driveForward(distance) {
+  await move(distance, 1, 1, (start, { x, y }) => {
+    return (x - start.x) * Math.cos(start.angle) + (y - start.y) * Math.sin(start.angle);
+  });
+}
+
+async function turnLeft(angle) {
+  // The wheels are 0.3 m from the center, and angles wrap around at ±π.
+  await move(angle, -0.3, 0.3, (start, end) => {
+    return Math.atan2(Math.sin(end.angle - start.angle), Math.cos(end.angle - start.angle));
+  });
+}
+
 for (let corner = 1; corner <= 4; corner++) {
-  await driveFor(2, 2, 60);
+  await driveForward(2);
   await turnLeft(Math.PI / 2);
   const { x, y } = arena.getRover();
   console.log("Corner", corner, x.toFixed(1), y.toFixed(1));
