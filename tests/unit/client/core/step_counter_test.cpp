@@ -16,6 +16,9 @@ TEST(StepCounter, CountsFromTheFirstUpdateAndContinuesInANewGeneration) {
   EXPECT_EQ(add_update(0, 150), 50);
   EXPECT_EQ(add_update(1, 10), 50);
   EXPECT_EQ(add_update(1, 11), 51);
+  // A restore can also take the world forward.
+  EXPECT_EQ(add_update(2, 500), 51);
+  EXPECT_EQ(add_update(2, 502), 53);
 }
 
 }  // namespace

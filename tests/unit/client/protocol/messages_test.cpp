@@ -29,6 +29,10 @@ TEST(Protocol, GatewayRequestsHaveTheDocumentedLayout) {
   expect_layout(SubmitCommand{5, {128}, "xy"}, "\x11\x05\x80\x01xy"s, decode_gateway_request);
   expect_layout(SubmitCommand{5, {}, "xy", {300}, 7}, "\x19\x05\x00\xAC\x02\x07xy"s,
                 decode_gateway_request);
+  expect_layout(SubmitCommand{5, {}, "xy", {7}, 7}, "\x19\x05\x00\x07\x07xy"s,
+                decode_gateway_request);
+  expect_layout(SubmitCommand{5, {}, "xy", {7}, 0}, "\x19\x05\x00\x07\x00xy"s,
+                decode_gateway_request);
   expect_layout(Probe{7}, "\x01\x07"s, decode_gateway_request);
 }
 
@@ -93,6 +97,8 @@ TEST(Protocol, RejectsTruncatedExtendedAndOutOfRangeMessages) {
   EXPECT_FALSE(decode_gateway_request(encode(SubmitCommand{.sequence = 0})));
   EXPECT_FALSE(decode_gateway_request("\x19\x05\x00\x00\x00xy"s));
   EXPECT_FALSE(decode_gateway_request(encode(SubmitCommand{5, {}, "xy", {6}, 7})));
+  // Both varints are 2^32, which exceeds the range of lifetime_ticks.
+  EXPECT_FALSE(decode_gateway_request("\x19\x05\x00\x80\x80\x80\x80\x10\x80\x80\x80\x80\x10xy"s));
   EXPECT_FALSE(decode_gateway_request(encode(Subscribe{})));
   EXPECT_FALSE(decode_router_response("\x23\x06"));
   EXPECT_FALSE(decode_router_response(encode(ProbeAnswer{1, Instant::max()})));

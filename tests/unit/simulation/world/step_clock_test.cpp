@@ -36,6 +36,13 @@ TEST_P(StepClock, FramesAndSnapshotsCountSingleStepsAndNoPausedTick) {
   EXPECT_EQ(view::View::load_snapshot(viewer_.save_snapshot())->get_step_count(), 14);
 }
 
+// StepCounter subtracts the counts of one log generation.
+TEST_P(StepClock, ResetDoesNotLowerTheStepCount) {
+  run_ticks(SetPausedCommand{false}, 10);
+  run_ticks(ResetCommand{}, 2);
+  EXPECT_EQ(viewer_.get_step_count(), 12);
+}
+
 TEST_P(StepClock, TrailerIsCheckedAndNotNeededForTheViewHash) {
   run_ticks(SetPausedCommand{false}, 10);
   EXPECT_EQ(viewer_.save_snapshot(), viewer_.save_snapshot_without_extensions());
