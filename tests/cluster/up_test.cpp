@@ -260,6 +260,21 @@ TEST_F(Up, TeacherCommandsReportTheirTickOrFailure) {
   EXPECT_EQ(run_json_command(add_directory({"revoke", "ada"})).at("subject"), "ada");
 }
 
+TEST_F(Up, LinksHaveTheRequestedParticipantLimit) {
+  const std::string id = start_up().at("arena_id").dump();
+  const auto get_newest_limit = [&] {
+    const Json links = run_json_command(add_directory({"arena", "list-links", id})).at("links");
+    return links.back().at("participant_limit");
+  };
+  run_json_command(add_directory({"arena", "links", id}));
+  EXPECT_EQ(get_newest_limit(), 300);
+  run_json_command(add_directory({"arena", "links", id, "--participant-limit", "7"}));
+  EXPECT_EQ(get_newest_limit(), 7);
+  const CommandResult result =
+      run_command(add_directory({"arena", "links", id, "--participant-limit", "1001"}));
+  EXPECT_EQ(result.exit_cause, "exit code 2");
+}
+
 TEST_F(Up, TeacherTokenManagesOnlyItsOwnArenas) {
   const Json description = start_up();
   const std::string token =

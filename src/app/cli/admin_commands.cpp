@@ -13,11 +13,13 @@ std::string get_arena_path(uint64_t arena_id) {
   return fmt::format("/v1/arenas/{}", arena_id);
 }
 
-Result<Json> request_links(ApiClient& client, uint64_t arena_id, uint32_t ttl_s) {
+Result<Json> request_links(ApiClient& client, uint64_t arena_id, const LinkOptions& link_options) {
   Json links;
   for (const char* role : {"teacher", "student", "spectator"}) {
     const auto link = request_json(client, "POST", get_arena_path(arena_id) + "/links",
-                                   {{"role", role}, {"ttl_s", ttl_s}});
+                                   {{"role", role},
+                                    {"ttl_s", link_options.ttl_s},
+                                    {"participant_limit", link_options.participant_limit}});
     TICKARENA_RETURN_IF_ERROR(link);
     if (link->contains("notice")) {
       fmt::print(stderr, "Note: {}\n", link->at("notice").get<std::string>());
@@ -74,19 +76,20 @@ Result<std::string> request_token(const ConnectionOptions& connection, const Tok
 
 }  // namespace
 
-Result<void> create_arena(ApiClient& client, const CreateArenaOptions& options, uint32_t ttl_s,
-                          bool prints_json) {
+Result<void> create_arena(ApiClient& client, const CreateArenaOptions& options,
+                          const LinkOptions& link_options, bool prints_json) {
   const auto scene = load_scene(options);
   TICKARENA_RETURN_IF_ERROR(scene);
-  return submit_creation(client, {{"name", options.name}, {"scene", *scene}}, ttl_s, prints_json);
+  return submit_creation(client, {{"name", options.name}, {"scene", *scene}}, link_options,
+                         prints_json);
 }
 
-Result<void> submit_creation(ApiClient& client, const Json& body, uint32_t ttl_s, bool prints_json,
-                             const std::string& path) {
+Result<void> submit_creation(ApiClient& client, const Json& body, const LinkOptions& link_options,
+                             bool prints_json, const std::string& path) {
   auto arena = request_json(client, "POST", path, body);
   TICKARENA_RETURN_IF_ERROR(arena);
   const auto arena_id = arena->at("id").get<uint64_t>();
-  const auto links = request_links(client, arena_id, ttl_s);
+  const auto links = request_links(client, arena_id, link_options);
   if (!links) {
     return make_error(links.error().code, "arena {} was created, but its links were not: {}",
                       arena_id, links.error().message);
@@ -128,8 +131,9 @@ Result<void> delete_arena(ApiClient& client, uint64_t arena_id, bool deletes_exp
   return print_object(Json{{"deleted_arena_id", arena_id}}, prints_json);
 }
 
-Result<void> create_links(ApiClient& client, uint64_t arena_id, uint32_t ttl_s, bool prints_json) {
-  return print_object(request_links(client, arena_id, ttl_s), prints_json);
+Result<void> create_links(ApiClient& client, uint64_t arena_id, const LinkOptions& link_options,
+                          bool prints_json) {
+  return print_object(request_links(client, arena_id, link_options), prints_json);
 }
 
 Result<void> create_token(const ConnectionOptions& connection, const TokenOptions& options,

@@ -197,8 +197,15 @@ class CommandLine {
   }
 
   void add_ttl_option(CLI::App& command) {
-    command.add_option("--ttl-s", ttl_s_, "Seconds until the tokens expire")
+    command.add_option("--ttl-s", links_.ttl_s, "Seconds until the tokens expire")
         ->check(CLI::Range(1, 365 * 86'400))
+        ->capture_default_str();
+  }
+
+  void add_link_options(CLI::App& command) {
+    add_ttl_option(command);
+    command.add_option("--participant-limit", links_.participant_limit, "Participants per link")
+        ->check(CLI::Range(1, 1'000))
         ->capture_default_str();
   }
 
@@ -240,33 +247,33 @@ class CommandLine {
     arena.require_subcommand(1);
     CLI::App& create = add_api_command(
         arena, "create", "Create an arena and print its links",
-        [this](ApiClient& client) { return create_arena(client, create_, ttl_s_, prints_json_); });
+        [this](ApiClient& client) { return create_arena(client, create_, links_, prints_json_); });
     create.add_option("name", create_.name, "Name that participants see")->required();
     CLI::Option* scene = create.add_option("--scene", create_.scene_file, "Scene file (JSON)");
     create.add_option("--template", create_.template_name, "Scene kind; see docs/scenes.md")
         ->capture_default_str()
         ->excludes(scene);
     create.add_option("--bodies", create_.body_count, "Bodies in the template")->excludes(scene);
-    add_ttl_option(create);
+    add_link_options(create);
     add_api_command(arena, "list", "List arenas",
                     [this](ApiClient& client) { return list_arenas(client, prints_json_); });
 
     add_arena_command(arena, "show", "Show an arena's state, log members and replicas",
                       [this](auto& client) { return show_arena(client, arena_id_, prints_json_); });
-    add_ttl_option(add_arena_command(
+    add_link_options(add_arena_command(
         arena, "links", "Print new teacher, student and spectator links",
-        [this](auto& client) { return create_links(client, arena_id_, ttl_s_, prints_json_); }));
+        [this](auto& client) { return create_links(client, arena_id_, links_, prints_json_); }));
     add_export_command(arena);
     CLI::App& fork = add_source_command(
         arena, "fork", "Create an arena from the state at a verified tick, and print its links",
         [this](const ExperimentSource& source) {
           return connect_to_cluster(connection_).and_then([&](const auto& client) {
-            return fork_arena(*client, source, fork_, ttl_s_, prints_json_);
+            return fork_arena(*client, source, fork_, links_, prints_json_);
           });
         });
     fork.add_option("name", fork_.name, "Name of the new arena; default: that of the source");
     fork.add_option("--tick", fork_.tick, "Default: the last tick, once it is verified");
-    add_ttl_option(fork);
+    add_link_options(fork);
     add_arena_command(arena, "keep-running", "Keep an arena running while it has no clients",
                       [this](auto& client) {
                         return set_keep_running(client, arena_id_, !allows_hibernation_,
@@ -359,7 +366,7 @@ class CommandLine {
 
   void add_token_command() {
     CLI::App& command = add_client_command(app_, "token", "Sign a token", [this] {
-      return create_token(connection_, token_, ttl_s_, prints_json_);
+      return create_token(connection_, token_, links_.ttl_s, prints_json_);
     });
     command.add_option("--role", token_.role)
         ->required()
@@ -703,7 +710,7 @@ class CommandLine {
   std::string revoked_value_;
   bool revokes_token_ = false;
   uint64_t arena_id_ = 0;
-  uint32_t ttl_s_ = 7 * 86'400;
+  LinkOptions links_;
   std::string path_;
   std::string source_;
   bool deletes_experiments_ = false;

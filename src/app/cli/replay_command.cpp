@@ -96,7 +96,8 @@ Result<void> export_experiment(const ExperimentSource& source, const std::string
 }
 
 Result<void> fork_arena(ApiClient& client, const ExperimentSource& source,
-                        const ForkOptions& options, uint32_t ttl_s, bool prints_json) {
+                        const ForkOptions& options, const LinkOptions& link_options,
+                        bool prints_json) {
   if (!source.get_api_path().empty()) {
     // The gateway's defaults wait for all acknowledged actions, and keep any stored name.
     Json body = Json::object();
@@ -106,7 +107,8 @@ Result<void> fork_arena(ApiClient& client, const ExperimentSource& source,
     if (options.tick) {
       body["tick"] = *options.tick;
     }
-    return submit_creation(client, body, ttl_s, prints_json, source.get_api_path() + "/fork");
+    return submit_creation(client, body, link_options, prints_json,
+                           source.get_api_path() + "/fork");
   }
   const pb::ExperimentHeader& header = source.get_header();
   const uint64_t tick = options.tick.value_or(header.verified_tick());
@@ -116,8 +118,8 @@ Result<void> fork_arena(ApiClient& client, const ExperimentSource& source,
   TICKARENA_RETURN_IF_ERROR(source.replay_ticks({tick}, replayer));
   Bytes checkpoint;
   replayer.find_world()->save(checkpoint);
-  return submit_creation(client, {{"name", name}, {"checkpoint", encode_base64(checkpoint)}}, ttl_s,
-                         prints_json);
+  return submit_creation(client, {{"name", name}, {"checkpoint", encode_base64(checkpoint)}},
+                         link_options, prints_json);
 }
 
 Result<void> import_experiment(ApiClient& client, const std::string& path, bool prints_json) {

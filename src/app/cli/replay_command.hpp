@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "app/cli/admin_commands.hpp"
 #include "app/cli/experiment_source.hpp"
 
 /// The commands that replay, export, fork and import.
@@ -25,7 +26,8 @@ Result<void> export_experiment(const ExperimentSource& source, const std::string
 /// Creates an arena whose tick 0 is the state of `source` after `options.tick`, and prints its
 /// links.
 Result<void> fork_arena(ApiClient& client, const ExperimentSource& source,
-                        const ForkOptions& options, uint32_t ttl_s, bool prints_json);
+                        const ForkOptions& options, const LinkOptions& link_options,
+                        bool prints_json);
 
 /// Uploads the file, which the gateway verifies, and prints the new experiment.
 Result<void> import_experiment(ApiClient& client, const std::string& path, bool prints_json);
