@@ -1,5 +1,7 @@
 """`tickarena log export` turns a log that no cluster continues into a backup."""
 
+import time
+
 from backup_fixture import BackupClusterTest, read_files
 from fixture import wait_until
 from release_fixture import install_release_data, migrate_directories
@@ -91,19 +93,38 @@ class LogExportTest(BackupClusterTest):
         experiments = await self.check_command("experiment", "list", arena_id)
         self.assertEqual([experiment["name"] for experiment in experiments], ["Common"])
 
-    async def test_abandoned_log_keeps_the_shared_blobs_that_the_surviving_log_deletes(self):
+    async def abandon_log_of_node_3(self):
         cluster = self.cluster
-        # A snapshot covers this arena, so its blobs are in no log entry.
-        arena_id = 10001
-        await self.start_with_release_data()
-        replay = await self.check_command("replay", f"{arena_id}:1")
         cluster.power_off_nodes([1, 3])
         self.erase_sequencers([2])
         cluster.start_nodes([1, 2])
         await self.force_recovery()
         cluster.start_nodes([3])
         await self.wait_for_members(1, 2, 3)
-        data_directory = cluster.get_data_directory(3)
+
+    async def test_blob_of_a_later_log_never_replaces_one_that_the_quarantine_lacks(self):
+        name = "10001.history.1"
+        await self.start_with_release_data()
+        await self.abandon_log_of_node_3()
+        data_directory = self.cluster.get_data_directory(3)
+        # The current log and a later quarantine have an intact blob of that name.
+        self.assertTrue((data_directory / "blobs/1/0" / name).exists())
+        later_directory = data_directory / f"quarantine/1/{int(time.time()) + 60}/0"
+        later_directory.mkdir(parents=True)
+        (data_directory / "quarantine/1/0/0" / name).rename(later_directory / name)
+        (directory,) = data_directory.glob("quarantine/lost-1-*")
+        exit_code, output = await self.export_log(directory)
+        self.assertEqual(exit_code, 1, output)
+        self.assertRegex(str(output["losses"]), f"arena_id=10001: .*{name}")
+        self.assertEqual(list(self.backup_directory.glob("arenas/10001-*")), [])
+
+    async def test_abandoned_log_keeps_the_shared_blobs_that_the_surviving_log_deletes(self):
+        # A snapshot covers this arena, so its blobs are in no log entry.
+        arena_id = 10001
+        await self.start_with_release_data()
+        replay = await self.check_command("replay", f"{arena_id}:1")
+        await self.abandon_log_of_node_3()
+        data_directory = self.cluster.get_data_directory(3)
         await self.call(self.admin, "DELETE", f"/v1/arenas/{arena_id}?delete_experiments=true")
 
         async def are_blobs_deleted():

@@ -155,6 +155,12 @@ TEST_P(Quarantine, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
   }
   EXPECT_TRUE(are_members_healthy());
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+  // Only a hard link, which needs no space, shares a change of the blob's content.
+  MemoryFileSystem& disk = get_machine(node_b).get_disk();
+  const std::string path = fmt::format("blobs/1/0/{}.scene", arena_id);
+  ASSERT_TRUE(disk.flip_random_bit(simulation.get_random(), path));
+  const DiskImage image = disk.copy_image();
+  EXPECT_EQ(image.at(fmt::format("quarantine/1/0/0/{}.scene", arena_id)), image.at(path));
 }
 
 INSTANTIATE_TEST_SUITE_P(SurvivorRestarts, Quarantine, testing::Bool());
