@@ -60,6 +60,15 @@ the virtual CPUs waited for it during both workloads. Every run passed its check
 | One | 166 | 66 / 105 / 133 / 167 | 1.34 | 23 | 2.1 | 7.39 |
 | Two | 10 | 51 / 63 / 67 / 151 | 1.59 | 36 | 5.3 | 7.93 |
 
+## Stalls that both paths share
+
+A stall of the sequencers or simulators looked like loss, so every student used both paths for 4 to 15 s, and an overloaded cluster
+wrote 51 to 96% more frames. Waiting longer before the activation was rejected, because a frozen router needs it at once. Instead the
+redundancy is undone if both paths resume within two tick periods of each other, and either the standby had 1.5 round trips to answer
+or the first tick was no older than usual. No message changed.
+
+Routers also counted a student on both paths as two viewers. Only the connection for even ticks counts now.
+
 ## What is open
 
 - Random loss meets its targets of 65 and 70 ms. Bursts miss 135 ms: an outage of the link hits both paths.

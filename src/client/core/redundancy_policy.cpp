@@ -20,14 +20,42 @@ constexpr uint32_t kSuppressionDoublingsMax = 6;
 constexpr Duration kSuppressionResetAge = 1min;
 /// Time to read the frames that arrived while the client itself did not run.
 constexpr Duration kReadTime = 5ms;
+/// Paths that resume within this time shared their silence. Alternation explains one tick period.
+constexpr Duration kResumptionSkewMax = 2 * kTickPeriod;
 
 }  // namespace
 
 void RedundancyPolicy::record_update(Instant now, std::optional<Duration> age) {
   silence_deadline_ = now + kSilenceMax;
   was_stalled_ = false;
+  if (silence_ && silence_->ended_at == kNever) {
+    silence_->ended_at = now;
+    silence_->has_ended_on_time = age && *age < base_age_ + kTickPeriod;
+  }
   if (age) {
     detect_full_link(now, *age);
+  }
+}
+
+void RedundancyPolicy::record_path_ticks(Instant now, Tick first_tick, Tick second_tick,
+                                         Duration round_trip_time) {
+  if (!silence_ || silence_->ended_at == kNever) {
+    return;
+  }
+  Silence& silence = *silence_;
+  if (silence.end_tick == Tick{}) {
+    silence.end_tick = std::max(first_tick, second_tick);
+  }
+  // A standby that had the tick would have delivered it one round trip after its activation.
+  const bool was_standby_silent = silence.ended_at > silence.detected_at + round_trip_time * 3 / 2;
+  const Instant deadline = silence.ended_at + kResumptionSkewMax;
+  if (now > deadline || !(was_standby_silent || silence.has_ended_on_time)) {
+    silence_.reset();
+  } else if (std::min(first_tick, second_tick) >= silence.end_tick) {
+    record_coverage("client.shared_stall");
+    redundant_until_ = std::min(redundant_until_, silence.previous_redundant_until);
+    shared_stall_until_ = deadline;
+    silence_.reset();
   }
 }
 
@@ -37,6 +65,7 @@ Instant RedundancyPolicy::poll(Instant now, bool is_view_live) {
   } else if (now >= silence_deadline_) {
     silence_deadline_ = kNever;
     if (is_view_live) {
+      silence_ = Silence{.detected_at = now, .previous_redundant_until = redundant_until_};
       record_delay(now);
     }
   }
@@ -44,7 +73,7 @@ Instant RedundancyPolicy::poll(Instant now, bool is_view_live) {
 }
 
 void RedundancyPolicy::extend_redundancy(Instant now, Duration duration) {
-  if (now >= suppressed_until_) {
+  if (now >= std::max(suppressed_until_, shared_stall_until_)) {
     redundant_until_ = std::max(redundant_until_, now + duration);
   }
 }

@@ -203,6 +203,10 @@ void ViewSession::on_path_message(Instant now, RouterPath& path, ByteView messag
   } else if (const auto* frame = std::get_if<protocol::Frame>(&*response)) {
     result = handle_update(now, path, {.payload = frame->payload, .message_size = message.size()},
                            frame->closed_at);
+    if (has_standby_) {
+      redundancy_.record_path_ticks(now, paths_[0].get_stream_tick(), paths_[1].get_stream_tick(),
+                                    get_round_trip_time());
+    }
   } else if (const auto* snapshot = std::get_if<protocol::Snapshot>(&*response)) {
     result = handle_update(now, path,
                            {.snapshot_reason = snapshot->reason,

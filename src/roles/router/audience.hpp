@@ -72,6 +72,10 @@ struct Viewer
   std::pair<LogGeneration, Tick> next_reading_position;
 
   [[nodiscard]] bool is_standby() const { return delivery == protocol::Delivery::kStandby; }
+  /// True for exactly one of the two connections of a student.
+  [[nodiscard]] bool is_second_path() const {
+    return is_standby() || delivery == protocol::Delivery::kOddTicks;
+  }
 };
 
 using ViewerList = boost::intrusive::list<Viewer, boost::intrusive::constant_time_size<false>>;

@@ -366,6 +366,7 @@ void ViewerLoop::remove_viewer(StreamId stream_id) {
     if (viewer.is_standby()) {
       count_standby(*audience, -1);
     }
+    quota_.add_second_path_count(viewer.is_second_path() ? -1 : 0);
     quota_.release();
     audience->unchecked_stream_ids.erase(stream_id);
     audience->tick_check_stream_ids.erase(stream_id);

@@ -178,7 +178,9 @@ Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDeliver
     redirect_viewer(viewer.stream_id, {});
     return {};
   }
+  const int old_count = viewer.is_second_path() ? 1 : 0;
   viewer.delivery = message.delivery;
+  quota_.add_second_path_count((viewer.is_second_path() ? 1 : 0) - old_count);
   if (viewer.is_standby() && !was_standby) {
     count_standby(*viewer.audience, 1);
     relay_.leave_epoch(viewer.stream_id);
@@ -209,7 +211,6 @@ void ViewerLoop::close_standbys(int count_max) {
 }
 
 void ViewerLoop::count_standby(Audience& audience, int count) {
-  quota_.add_standby_count(count);
   audience.standby_count += count;
   audience.viewer_count -= count;
 }

@@ -18,7 +18,7 @@ class ViewerQuota {
   void release() { --count_; }
   [[nodiscard]] UsageLimiter& get_limiter() { return limiter_; }
 
-  void add_standby_count(int count) { standby_count_ += count; }
+  void add_second_path_count(int count) { second_path_count_ += count; }
   void record_overload(Instant now) { overloaded_until_ = now + 1s; }
   void record_lateness(Instant now) { late_until_ = now + 1s; }
   void set_main_loop_utilization(float utilization) { is_main_loop_full_ = utilization > 0.9F; }
@@ -29,10 +29,10 @@ class ViewerQuota {
     return is_main_loop_full_ || now < late_until_.load() || is_overloaded(now);
   }
   [[nodiscard]] uint32_t get_count() const { return count_; }
-  /// As get_count(), without the standby connections.
+  /// As get_count(), without the connections for which Viewer::is_second_path() holds.
   [[nodiscard]] uint32_t get_viewer_count() const {
     const uint32_t count = count_;
-    return count - std::min<uint32_t>(count, standby_count_);
+    return count - std::min<uint32_t>(count, second_path_count_);
   }
   /// Beyond this share of the capacity, standby connections make room for viewers.
   [[nodiscard]] bool has_standby_room() const { return count_ < capacity_ - capacity_ / 4; }
@@ -42,7 +42,7 @@ class ViewerQuota {
   uint32_t capacity_;
   UsageLimiter limiter_;
   std::atomic<uint32_t> count_ = 0;
-  std::atomic<int> standby_count_ = 0;
+  std::atomic<int> second_path_count_ = 0;
   std::atomic<Instant> overloaded_until_ = Instant::min();
   std::atomic<Instant> late_until_ = Instant::min();
   std::atomic<bool> is_main_loop_full_ = false;

@@ -28,6 +28,15 @@ class TwoPaths : public testing::TestWithParam<uint64_t> {
     return test_.students[0]->client.get_view_session().uses_both_paths();
   }
 
+  [[nodiscard]] size_t count_viewers() {
+    size_t viewer_count = 0;
+    for (const pb::NodeEntry& node :
+         test_.cluster.get_nodes()[0].node->get_cluster().get_map().nodes()) {
+      viewer_count += node.load().viewer_count();
+    }
+    return viewer_count;
+  }
+
   void expect_short_wait() {
     const double gap_ms = test_.measure_gap_ms(10s);
     RecordProperty("gap_ms", static_cast<int>(gap_ms));
@@ -44,12 +53,16 @@ TEST_P(TwoPaths, IdleStandbyIsUnusedAndNoViewer) {
   EXPECT_EQ(event_counts_["client.standby_activated"], 0);
   EXPECT_EQ(event_counts_["client.duplicate_tick"], 0);
   EXPECT_EQ(event_counts_["client.server_timeout"], 0);
-  size_t viewer_count = 0;
-  for (const pb::NodeEntry& node :
-       test_.cluster.get_nodes()[0].node->get_cluster().get_map().nodes()) {
-    viewer_count += node.load().viewer_count();
-  }
-  EXPECT_EQ(viewer_count, test_.students.size());
+  EXPECT_EQ(count_viewers(), test_.students.size());
+}
+
+TEST_P(TwoPaths, StudentOnBothPathsIsOneViewer) {
+  router_.set_paused(true);
+  test_.simulation.run_for(120ms);
+  router_.set_paused(false);
+  test_.simulation.run_for(3s);
+  ASSERT_TRUE(uses_both_paths());
+  EXPECT_EQ(count_viewers(), test_.students.size());
 }
 
 TEST_P(TwoPaths, HidesAKilledRouter) {
@@ -60,6 +73,19 @@ TEST_P(TwoPaths, HidesAKilledRouter) {
 TEST_P(TwoPaths, HidesAFrozenRouter) {
   router_.set_paused(true);
   expect_short_wait();
+}
+
+TEST_P(TwoPaths, StallOfTheServersLeavesOnePathInUse) {
+  for (const NodeRole role : {NodeRole::kSimulator, NodeRole::kSequencer, NodeRole::kRouter}) {
+    for (const bool is_paused : {true, false}) {
+      for (const dst::SimulatedNode* node : test_.cluster.select_nodes(role)) {
+        node->machine->set_paused(is_paused);
+      }
+      test_.simulation.run_for(120ms);
+      EXPECT_EQ(uses_both_paths(), is_paused) << "role=" << static_cast<int>(role);
+    }
+    test_.simulation.run_for(1s);
+  }
 }
 
 TEST_P(TwoPaths, LeavesAPathThatCarriesOnlyFrames) {

@@ -55,6 +55,23 @@ TEST_F(RedundancyPolicyTest, LocalStallIsNotBlamedOnThePath) {
   EXPECT_FALSE(policy.is_redundant(now));
 }
 
+TEST_F(RedundancyPolicyTest, OnlyASilenceThatBothPathsSharedIsUndone) {
+  const auto end_silence = [&](Duration delay, Duration age, Duration skew) {
+    stream_ticks(5s, 20ms);
+    EXPECT_TRUE(run_silence());
+    now += delay;
+    policy.record_update(now, age);
+    policy.record_path_ticks(now, {8}, {7}, 30ms);
+    now += skew;
+    policy.record_path_ticks(now, {8}, {8}, 30ms);
+    return policy.is_redundant(now);
+  };
+  EXPECT_FALSE(end_silence(60ms, 110ms, 1ms)) << "no router had the tick";
+  EXPECT_FALSE(end_silence(10ms, 20ms, 20ms)) << "the tick closed late";
+  EXPECT_TRUE(end_silence(10ms, 60ms, 20ms)) << "a retransmission preceded the standby's answer";
+  EXPECT_TRUE(end_silence(60ms, 110ms, 50ms)) << "one path stayed silent";
+}
+
 TEST(ViewCursor, DuplicateWithAnotherHashRequiresASnapshot) {
   ViewCursor cursor(/*decodes_frames=*/false);
   ASSERT_TRUE(cursor.load_snapshot({.tick = {5}, .state_hash = 1}, {}, {}));
