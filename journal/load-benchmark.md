@@ -85,3 +85,10 @@ So each gains about 5% at this size, which is near the noise. The timers were no
 
 The remaining profile is flat, and 54% of it is the kernel: `recv` 20%, of which 13 points send and process its ACK; `send` 12%; task switches 11%; `epoll_wait` 7%.
 Polling also spares the routers a wake-up per write, so compare servers only under one generator.
+
+This generator was reverted once, because a test behind HAProxy timed out while it waited for its 66 viewers. The suspect was a lost
+timer in the new deadline queue, and that was wrong. With six such clusters on four cores, 29 of 42 runs timed out, and in each of
+them all clients were connected: the six students used both paths, so the gauge read 72. The test had already needed 81 s instead of 8
+before the change. [two-paths.md](two-paths.md#stalls-that-both-paths-share) has the fix.
+With it, 18 of 18 runs passed when the six clusters started 1 s apart. Started at once, 12 of 18 still exceeded 25 s, for another
+reason: the cores were saturated, HAProxy's health checks timed out, and clients kept reconnecting.

@@ -18,10 +18,12 @@ namespace {
 
 constexpr Duration kJoinTimeout = 3s;
 constexpr Duration kLatenessSampleInterval = 20ms;
-/// A process with this many spectators polls its sockets instead of sleeping on them. Otherwise the
-/// router would pay for waking it, which it does not do for a remote viewer.
-constexpr uint32_t kPollingSpectatorCountMin = 200;
-constexpr Duration kSpectatorPollInterval = 300us;
+/// A process with this many clients polls its sockets instead of sleeping on them. Otherwise it and
+/// the router would pay for a wake-up per frame, which a router does not do for a remote viewer.
+constexpr uint32_t kPollingClientCountMin = 120;
+/// These bound the delay that polling adds to a read or a command (docs/benchmark.md).
+constexpr Duration kStudentPollInterval = 300us;
+constexpr Duration kSpectatorPollInterval = 1ms;
 /// Real spectators have their own machines, so they must not take CPU time from nodes or students.
 constexpr int kSpectatorNiceValue = 10;
 constexpr size_t kHandshakeThreadCount = 2;
@@ -31,13 +33,14 @@ RuntimeOptions make_runtime_options(const Plan& plan, size_t shard_index) {
   RuntimeOptions options{
       .live_thread_count = kHandshakeThreadCount,
       .tls = {.trusted_certificate_file = plan.message.trusted_certificate_file()}};
-  uint32_t spectator_count = 0;
-  for (const pb::PlannedBlock& block :
-       plan.message.shards(static_cast<int>(shard_index)).blocks()) {
-    spectator_count += block.has_students() ? 0 : block.client_count();
+  const auto& blocks = plan.message.shards(static_cast<int>(shard_index)).blocks();
+  uint32_t client_count = 0;
+  for (const pb::PlannedBlock& block : blocks) {
+    client_count += block.client_count();
   }
-  if (spectator_count >= kPollingSpectatorCountMin) {
-    options.input_poll_interval = kSpectatorPollInterval;
+  if (client_count >= kPollingClientCountMin) {
+    options.input_poll_interval =
+        blocks[0].has_students() ? kStudentPollInterval : kSpectatorPollInterval;
   }
   if (plan.message.is_cluster_local()) {
     options.source_ip_address =

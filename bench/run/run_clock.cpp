@@ -1,5 +1,7 @@
 #include "bench/run_clock.hpp"
 
+#include <algorithm>
+
 namespace tickarena::bench {
 namespace {
 
@@ -13,13 +15,21 @@ RunClock::RunClock(Environment& environment, Instant start)
   environment.add_poller(*this);
 }
 
+void RunClock::schedule_task(Duration elapsed, Task task) {
+  tasks_.push_back({{elapsed, ++scheduled_count_}, std::move(task)});
+  std::ranges::push_heap(tasks_, std::greater{}, &TimedTask::key);
+}
+
 Instant RunClock::poll() {
   const Duration elapsed = get_elapsed();
-  for (int count = 0;
-       count < kTasksPerPollMax && !tasks_.empty() && tasks_.begin()->first <= elapsed; ++count) {
-    tasks_.extract(tasks_.begin()).mapped()();
+  for (int count = 0; count < kTasksPerPollMax && !tasks_.empty() && tasks_[0].key.first <= elapsed;
+       ++count) {
+    std::ranges::pop_heap(tasks_, std::greater{}, &TimedTask::key);
+    const Task task = std::move(tasks_.back().task);
+    tasks_.pop_back();
+    task();
   }
-  return tasks_.empty() ? kNever : to_instant(tasks_.begin()->first);
+  return tasks_.empty() ? kNever : to_instant(tasks_[0].key.first);
 }
 
 Instant convert_unix_time(double unix_time_s) {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <utility>
+#include <vector>
 
 #include "base/environment.hpp"
 #include "bench/workload.hpp"
@@ -17,14 +18,22 @@ class RunClock final : private Poller {
   [[nodiscard]] Instant to_instant(Duration elapsed) const { return start_ + elapsed; }
 
   /// Runs `task` once `elapsed` is reached. Tasks for the same time run in the order of the calls.
-  void schedule_task(Duration elapsed, Task task) { tasks_.emplace(elapsed, std::move(task)); }
+  void schedule_task(Duration elapsed, Task task);
 
  private:
+  struct TimedTask {
+    /// The due time and the number of the call.
+    std::pair<Duration, uint64_t> key;
+    Task task;
+  };
+
   Instant poll() override;
 
   Environment& environment_;
   Instant start_;
-  std::multimap<Duration, Task> tasks_;
+  /// A min-heap.
+  std::vector<TimedTask> tasks_;
+  uint64_t scheduled_count_ = 0;
 };
 
 /// Returns the reading of this machine's monotonic clock at `unix_time_s`.

@@ -34,18 +34,21 @@ bool EventLoop::run(const std::function<bool()>& is_done, Instant deadline) {
     if (poll_time <= now) {
       reactor_.dispatch_batch(/*may_wait=*/false);
     } else {
-      reactor_.set_timer(poll_time);
-      wait_for_input();
+      wait_for_input(poll_time);
     }
   }
   return false;
 }
 
-void EventLoop::wait_for_input() {
-  const bool may_wait = input_poll_interval_ == Duration::zero();
-  while (!reactor_.dispatch_batch(may_wait) && !may_wait) {
-    std::this_thread::sleep_until(
-        std::min(get_time() + input_poll_interval_, reactor_.get_timer_deadline()));
+void EventLoop::wait_for_input(Instant deadline) {
+  if (input_poll_interval_ == Duration::zero()) {
+    reactor_.set_timer(deadline);
+    reactor_.dispatch_batch(/*may_wait=*/true);
+    return;
+  }
+  // Timers share the wake-ups for input, so they too are up to one interval late.
+  while (!reactor_.dispatch_batch(/*may_wait=*/false) && get_time() < deadline) {
+    std::this_thread::sleep_for(input_poll_interval_);
   }
 }
 

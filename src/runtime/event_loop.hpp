@@ -68,7 +68,7 @@ class EventLoop final : public Environment {
   /// Returns when they must run again.
   Instant run_pollers();
   /// Handles at least one event or task, unless a signal interrupts the wait.
-  void wait_for_input();
+  void wait_for_input(Instant deadline);
 
   const Duration input_poll_interval_;
   TaskQueues& task_queues_;

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "base/prefetch.hpp"
+
 namespace tickarena {
 namespace {
 
 /// Holds the snapshot of the largest arena.
 constexpr size_t kServerMessageBytesMax = size_t{8} << 20;
+/// An estimate of the part of an observer that a frame touches.
+constexpr size_t kObserverBytes = 512;
 /// The wall clock has a resolution of one second.
 constexpr Duration kSuspensionMin = 1100ms;
 
@@ -24,13 +28,28 @@ ClientHost::ClientHost(Environment& environment)
 }
 
 void ClientHost::on_websocket_opened(StreamId stream_id) {
-  DriverSocket& socket = *sockets_.at(stream_id);
+  DriverSocket& socket = *recipients_.at(stream_id).socket;
   socket.get_session().on_socket_opened(environment_.get_time());
   socket.driver_.request_poll();
 }
 
+void ClientHost::Recipient::prefetch_state() const {
+  prefetch_object(driver);
+  prefetch_object(client);
+  prefetch_bytes(observer, kObserverBytes);
+  if (const view::View* view = client->get_view_session().get_view()) {
+    view->prefetch(PrefetchStage::kHeaders);
+    view->prefetch(PrefetchStage::kNeighbors);
+    view->prefetch(PrefetchStage::kLists);
+  }
+}
+
 void ClientHost::on_websocket_message(StreamId stream_id, ByteView message) {
-  DriverSocket& socket = *sockets_.at(stream_id);
+  const Recipient& recipient = recipients_.at(stream_id);
+  if (std::exchange(prefetched_stream_id_, stream_id) != stream_id) {
+    recipient.prefetch_state();
+  }
+  DriverSocket& socket = *recipient.socket;
   const Instant now = environment_.get_time();
   detect_clock_suspension(now);
   socket.driver_.report_clock_suspension(now);
@@ -39,8 +58,8 @@ void ClientHost::on_websocket_message(StreamId stream_id, ByteView message) {
 }
 
 void ClientHost::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
-  DriverSocket& socket = *sockets_.at(stream_id);
-  sockets_.erase(stream_id);
+  DriverSocket& socket = *recipients_.at(stream_id).socket;
+  recipients_.erase(stream_id);
   socket.stream_id_.reset();
   socket.get_session().on_socket_closed(environment_.get_time());
   socket.driver_.request_poll();
@@ -48,13 +67,13 @@ void ClientHost::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
 
 Instant ClientHost::poll() {
   const Instant now = environment_.get_time();
-  if (!timers_.empty() && timers_.begin()->first <= now) {
+  if (timers_.find_next_deadline() <= now) {
     detect_clock_suspension(now);
   }
-  while (!timers_.empty() && timers_.begin()->first <= now) {
-    timers_.begin()->second->handle_timer(now);
+  while (const auto timer_index = timers_.take_expired_timer(now)) {
+    drivers_[*timer_index]->handle_timer(now);
   }
-  return timers_.empty() ? kNever : timers_.begin()->first;
+  return timers_.find_next_deadline();
 }
 
 void ClientHost::detect_clock_suspension(Instant now) {
@@ -70,7 +89,7 @@ void DriverSocket::connect(const std::string& url) {
   ClientHost& host = driver_.host_;
   if (const Result<StreamId> stream_id = host.transport_.connect(url, driver_.stream_options_)) {
     stream_id_ = *stream_id;
-    host.sockets_[*stream_id] = this;
+    host.recipients_[*stream_id] = {this, &driver_, driver_.client_, driver_.observer_};
   } else {
     has_connect_failed_ = true;
     driver_.request_poll();
@@ -86,7 +105,7 @@ void DriverSocket::send(ByteView message) {
 void DriverSocket::close() {
   has_connect_failed_ = false;
   if (const std::optional<StreamId> stream_id = std::exchange(stream_id_, std::nullopt)) {
-    driver_.host_.sockets_.erase(*stream_id);
+    driver_.host_.recipients_.erase(*stream_id);
     driver_.host_.transport_.close(*stream_id);
   }
 }
@@ -98,17 +117,22 @@ client::Session& DriverSocket::get_session() {
 ClientDriver::ClientDriver(ClientHost& host, StreamOptions stream_options)
     : host_(host),
       stream_options_(std::move(stream_options)),
-      suspension_count_(host.suspension_count_) {}
+      timer_index_(host.timers_.add_timer()),
+      suspension_count_(host.suspension_count_) {
+  host.drivers_.resize(std::max<size_t>(host.drivers_.size(), timer_index_ + 1));
+  host.drivers_[timer_index_] = this;
+}
 
 ClientDriver::~ClientDriver() {
   for (DriverSocket& socket : sockets_) {
     socket.close();
   }
-  cancel_timer();
+  host_.timers_.remove_timer(timer_index_);
 }
 
-void ClientDriver::start(client::ArenaClient& client) {
+void ClientDriver::start(client::ArenaClient& client, const client::ArenaObserver& observer) {
   client_ = &client;
+  observer_ = &observer;
   request_poll();
 }
 
@@ -121,7 +145,6 @@ void ClientDriver::set_reading(bool is_reading) {
 }
 
 void ClientDriver::handle_timer(Instant now) {
-  cancel_timer();
   report_clock_suspension(now);
   for (DriverSocket& socket : sockets_) {
     if (std::exchange(socket.has_connect_failed_, false)) {
@@ -132,7 +155,11 @@ void ClientDriver::handle_timer(Instant now) {
 }
 
 void ClientDriver::poll_client(Instant now) {
-  schedule_poll(client_->poll(now));
+  const Instant deadline = client_->poll(now);
+  // A requested poll stays, because only handle_timer() reports a failed connect().
+  if (host_.timers_.get_deadline(timer_index_) != Instant::min()) {
+    host_.timers_.set_deadline(timer_index_, deadline);
+  }
   if (client_->take_rejoin_request() && rejoin_task_) {
     rejoin_task_();
   }
@@ -141,19 +168,6 @@ void ClientDriver::poll_client(Instant now) {
 void ClientDriver::report_clock_suspension(Instant now) {
   if (std::exchange(suspension_count_, host_.suspension_count_) != host_.suspension_count_) {
     client_->get_view_session().on_clock_suspended(now);
-  }
-}
-
-void ClientDriver::schedule_poll(Instant deadline) {
-  if (client_ != nullptr && deadline < (timer_ ? (*timer_)->first : kNever)) {
-    cancel_timer();
-    timer_ = host_.timers_.emplace(deadline, this);
-  }
-}
-
-void ClientDriver::cancel_timer() {
-  if (timer_) {
-    host_.timers_.erase(*std::exchange(timer_, std::nullopt));
   }
 }
 

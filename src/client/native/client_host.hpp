@@ -1,12 +1,13 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/environment.hpp"
 #include "client/core/arena_client.hpp"
+#include "client/native/deadline_queue.hpp"
 #include "net/websocket_transport.hpp"
 
 namespace tickarena {
@@ -28,8 +29,15 @@ class ClientHost final : private WebSocketHandler, private Poller {
   friend class ClientDriver;
   friend class DriverSocket;
 
-  /// Timers with equal deadlines fire in the order of their creation.
-  using Timers = std::multimap<Instant, ClientDriver*>;
+  /// What a message touches, so that all of it can be prefetched at once.
+  struct Recipient {
+    DriverSocket* socket;
+    const ClientDriver* driver;
+    const client::ArenaClient* client;
+    const client::ArenaObserver* observer;
+
+    void prefetch_state() const;
+  };
 
   void on_websocket_opened(StreamId stream_id) override;
   void on_websocket_message(StreamId stream_id, ByteView message) override;
@@ -41,8 +49,11 @@ class ClientHost final : private WebSocketHandler, private Poller {
 
   Environment& environment_;
   WebSocketTransport transport_;
-  boost::unordered_flat_map<StreamId, DriverSocket*, std::hash<StreamId>> sockets_;
-  Timers timers_;
+  boost::unordered_flat_map<StreamId, Recipient, std::hash<StreamId>> recipients_;
+  StreamId prefetched_stream_id_;
+  DeadlineQueue timers_;
+  /// By timer index.
+  std::vector<ClientDriver*> drivers_;
   Duration wall_clock_lead_;
   uint32_t suspension_count_ = 0;
 };
@@ -80,11 +91,11 @@ class ClientDriver final {
   [[nodiscard]] std::array<client::Socket*, client::kPathCount> get_sockets() {
     return {&sockets_.front(), &sockets_.back()};
   }
-  void start(client::ArenaClient& client);
+  void start(client::ArenaClient& client, const client::ArenaObserver& observer);
   /// `task` runs when the client requests a join; see client::Session::take_rejoin_request().
   void set_rejoin_task(Task task) { rejoin_task_ = std::move(task); }
   /// Polls the client in this iteration of the event loop.
-  void request_poll() { schedule_poll(Instant::min()); }
+  void request_poll() { host_.timers_.set_deadline(timer_index_, Instant::min()); }
   /// See Environment::set_reading(). Applies to the current connections.
   void set_reading(bool is_reading);
 
@@ -95,16 +106,14 @@ class ClientDriver final {
   void handle_timer(Instant now);
   void poll_client(Instant now);
   void report_clock_suspension(Instant now);
-  /// Keeps an earlier timer, so that a deadline that recedes with every frame costs nothing.
-  void schedule_poll(Instant deadline);
-  void cancel_timer();
 
   ClientHost& host_;
   StreamOptions stream_options_;
   std::array<DriverSocket, client::kPathCount> sockets_{{{*this, 0}, {*this, 1}}};
   client::ArenaClient* client_ = nullptr;
+  const client::ArenaObserver* observer_ = nullptr;
   Task rejoin_task_;
-  std::optional<ClientHost::Timers::iterator> timer_;
+  DeadlineQueue::TimerIndex timer_index_;
   uint32_t suspension_count_;
 };
 

@@ -12,7 +12,7 @@ NativeClient::NativeClient(ClientHost& host, client::ArenaClientOptions options,
     : environment_(host.get_environment()),
       driver_(host, stream_options),
       core_(driver_.get_sockets(), std::move(options), observer) {
-  driver_.start(core_);
+  driver_.start(core_, observer);
 }
 
 Result<client::CommandId> NativeClient::submit_command(ByteView payload, Tick target_tick) {
