@@ -132,6 +132,7 @@ std::vector<Run> list_current_runs() {
     runs.push_back(make_world_run({kSideView, {version, kNewestEngineVersion}}));
   }
   runs.push_back(make_world_run({kLimits, {kNewestEngineVersion, kNewestEngineVersion}}));
+  runs.push_back(make_world_run({kMatch, {kNewestEngineVersion, kNewestEngineVersion}}));
   for (size_t index = 0; index < std::min(runs.size(), kCurrentHashes.size()); ++index) {
     runs[index].expected_hash = kCurrentHashes[index];
   }

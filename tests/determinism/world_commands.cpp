@@ -111,9 +111,29 @@ Command draw_fields(const World& world, Random& random) {
   return draw_teacher_command(random);
 }
 
+OwnedCommand draw_match_command(Random& random) {
+  const auto draw_byte = [&](uint64_t limit) {
+    return static_cast<uint8_t>(random.draw_below(limit));
+  };
+  const ParticipantId student_id{2U + draw_byte(4)};
+  const auto commands = std::to_array<Command>(
+      {SetGripperCommand{draw_byte(4) != 0}, ClaimTeamRoverCommand{draw_byte(4)},
+       StartRoundCommand{},
+       draw_byte(16) == 0 ? Command(EndRoundCommand{}) : AnnounceNamesCommand{},
+       AdjustScoreCommand{
+           draw_byte(3), {draw_byte(4)}, draw_byte(2), draw_byte(3), draw_byte(5) - 2},
+       SetTeamCommand{student_id, draw_byte(4)}});
+  const Command& command = commands[draw_byte(commands.size())];
+  const bool is_teacher = requires_teacher(command);
+  return {is_teacher ? ParticipantId{1} : student_id, is_teacher, encode_command(command)};
+}
+
 }  // namespace
 
 OwnedCommand draw_owned_command(const World& world, Random& random) {
+  if (world.find_match() && random.draw_below(4) == 0) {
+    return draw_match_command(random);
+  }
   const ParticipantId sender{1 + static_cast<uint32_t>(random.draw_below(kParticipantCount))};
   Bytes data = encode_command(draw_fields(world, random));
   if (random.draw_below(20) == 0) {

@@ -19,6 +19,32 @@ OwnedCommand make_command(ParticipantId sender, const Command& command) {
   return {sender, sender == kTeacherId, encode_command(command)};
 }
 
+match::Definition make_run_match() {
+  using enum match::ActionType;
+  using enum match::Trigger;
+  constexpr match::BodySelector kRover = match::kRoverSelector;
+  constexpr match::BodySelector kCrate = 1;
+  return {.countdown_steps = 2,
+          .duration_steps = 90,
+          .counter_names = {"score", "steps"},
+          .teams = {{"Red", 0, 0, 1, to_fixed(-3, -3), {}}, {"Blue", 0, 1, 2, {}, to_fixed(3, 3)}},
+          .zones = {{.radius = to_fixed(2.05), .points = {{}}},
+                    {.radius = to_fixed(1), .points = {to_fixed(-4, -3), to_fixed(4, 1)}},
+                    {.points = {to_fixed(-2, -2), to_fixed(2, -2), to_fixed(2, 3)}}},
+          .tag_names = {"crate"},
+          .tagged_bodies = {{5, kCrate}, {6, kCrate}, {7, kCrate}, {9, kCrate}},
+          .rules = {{kLeave, kRover, 0, 0, {}, 0, "Out", {{kAdd, 0, 0, -1}, {kReturnBody}}},
+                    {kEnter, kRover, 2, 0, {}, 2, "In", {{kSet, 0, 1, 4}, {kEliminate}}},
+                    {kStay, kRover, 0, 3, {}, 0, "", {{kAdd, 1, 0, 1}}},
+                    {kStay, kCrate, 1, 20, {}, 0, "Lost", {{kRemoveBody}}},
+                    {kStay, kCrate, 2, 7, {}, 0, "", {{kAdd, 0, 0, 2}, {kReturnBody}}},
+                    {kPlayerCounter, 0, 0, 0, {{1, 9}}, 0, "Finish", {{kFinish}}},
+                    {kTeamCounter, 0, 0, 0, {{1, 25}}, 0, "", {{kEndRound}}},
+                    {kClock, 0, 0, 10, {}, 0, "Restart", {{kReturnRovers}}}},
+          .gripper_selector = kCrate,
+          .gripper_reach = to_fixed(2)};
+}
+
 Scene make_run_scene(const WorldRun& run) {
   const Fixed half_extent = to_fixed(run.kind == WorldRun::Kind::kLimits ? 100 : 4);
   Scene scene{
@@ -46,6 +72,9 @@ Scene make_run_scene(const WorldRun& run) {
         {.shape = physics::make_box(kFixedOne / 4, kFixedOne / 4), .position = {x, to_fixed(-2)}});
   }
   scene.joints.push_back({.body_a = {5}, .body_b = {6}});
+  if (run.kind == WorldRun::Kind::kMatch) {
+    scene.match = make_run_match();
+  }
   return scene;
 }
 
@@ -167,6 +196,7 @@ uint64_t compute_world_run_hash(const WorldRun& run) {
     }
   }
   TICKARENA_ASSERT_EQ(world.get_engine().get_version(), run.versions[1]);
+  TICKARENA_ASSERT(!world.find_match() || world.collect_results()->rounds.size() > 1);
   return hash_bytes(save_world(world), hash);
 }
 

@@ -14,6 +14,8 @@ struct WorldRun {
     kSideView,
     /// Exceeds each limit of formats/world_limits.hpp in a paused world.
     kLimits,
+    /// As kTopDown, with teams, rules and a gripper.
+    kMatch,
   };
 
   Kind kind;

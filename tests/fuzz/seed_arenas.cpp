@@ -1,5 +1,7 @@
 #include "fuzz/seed_arenas.hpp"
 
+#include "world_support/match_scene.hpp"
+
 namespace tickarena::fuzz {
 
 const std::string_view kListedSceneDocument = R"({
@@ -26,7 +28,7 @@ std::vector<RecordedArena> record_seed_arenas(uint32_t tick_count) {
   std::vector<RecordedArena> arenas;
   for (const std::string_view document :
        {kListedSceneDocument, std::string_view(R"({"kind": "pile", "bodies": 10, "rovers": 1})"),
-        std::string_view(R"({"kind": "field", "bodies": 6, "rovers": 2})")}) {
+        std::string_view(R"({"kind": "field", "bodies": 6, "rovers": 2})"), kMatchSceneDocument}) {
     RecordedArena& arena = arenas.emplace_back(document, arenas.size());
     while (arena.get_tick().value < tick_count) {
       arena.run_tick();

@@ -5,6 +5,8 @@
 #include "simulation/replay/logged_ticks.hpp"
 #include "simulation/scene/generators.hpp"
 #include "simulation/scene/scene_document.hpp"
+#include "simulation/world/match_sections.hpp"
+#include "world_support/match_scene.hpp"
 #include "world_support/random_commands.hpp"
 
 namespace tickarena::fuzz {
@@ -47,6 +49,11 @@ class ViewedArena {
     Bytes frame;
     producer_.run_tick(commands, frame);
     FUZZ_ASSERT_SUCCESS(view_.apply_frame(frame));
+    if (const auto reference = producer_.get_world().find_match()) {
+      const auto [definition, scoreboard] = world::decode_match(view_).value();
+      TICKARENA_ASSERT(scoreboard == reference->state.scoreboard);
+      TICKARENA_ASSERT(!match::format_scoreboard(definition, scoreboard).empty());
+    }
   }
 
   void run_random_ticks(uint32_t tick_count, uint64_t seed) {
@@ -148,7 +155,8 @@ bool run_commands(ByteView input) {
 
 std::vector<Bytes> make_scene_document_seeds() {
   std::vector<Bytes> seeds = {
-      Bytes(kListedSceneDocument), R"({"kind": "field", "bodies": 4, "rovers": 2, "seed": 1})",
+      Bytes(kListedSceneDocument), Bytes(kMatchSceneDocument), R"({"kind": "sumo"})",
+      R"({"kind": "field", "bodies": 4, "rovers": 2, "seed": 1})",
       "\xEF\xBB\xBF{\"bodies\": [{\"radius\": 1e0, \"name\": \"\\u00e9\"}]}"};
   for (const std::string_view kind : scene::get_generator_kinds()) {
     seeds.push_back(fmt::format(R"({{"kind": "{}"}})", kind));
@@ -170,7 +178,8 @@ std::vector<Bytes> make_scene_seeds() {
   std::vector<Bytes> seeds;
   for (const RecordedArena& arena : record_seed_arenas(0)) {
     world::Scene scene = world::decode_scene(arena.get_scene()).value();
-    for (; scene.engine_version >= physics::kOldestEngineVersion; --scene.engine_version) {
+    const physics::EngineVersion version_min = scene.match ? 4 : physics::kOldestEngineVersion;
+    for (; scene.engine_version >= version_min; --scene.engine_version) {
       seeds.push_back(world::encode_scene(scene));
     }
   }

@@ -22,7 +22,7 @@ include_directories(${source_directory})
 include_directories(SYSTEM ${include_directory})
 
 foreach(name base client/core client/protocol simulation/formats simulation/frozen/*
-             simulation/physics simulation/view simulation/world)
+             simulation/match simulation/physics simulation/view simulation/world)
   file(GLOB library_sources CONFIGURE_DEPENDS ${source_directory}/${name}/*.cpp)
   list(APPEND sources ${library_sources})
 endforeach()

@@ -26,10 +26,31 @@ namespace {
 
 constexpr size_t kCheckpointFileBytesMax = size_t{64} << 20;
 /// In the order of world::Command.
-constexpr auto kCommandNames = std::to_array<std::string_view>(
-    {"claim_rover", "force", "drive", "spawn", "joint", "remove_body", "remove_joint", "set_paused",
-     "single_step", "reset", "set_spawn_locked", "remove_participant", "set_permissions",
-     "fitted_joint", "return_rover", "set_motor", "change_permissions", "drag"});
+constexpr auto kCommandNames = std::to_array<std::string_view>({"claim_rover",
+                                                                "force",
+                                                                "drive",
+                                                                "spawn",
+                                                                "joint",
+                                                                "remove_body",
+                                                                "remove_joint",
+                                                                "set_paused",
+                                                                "single_step",
+                                                                "reset",
+                                                                "set_spawn_locked",
+                                                                "remove_participant",
+                                                                "set_permissions",
+                                                                "fitted_joint",
+                                                                "return_rover",
+                                                                "set_motor",
+                                                                "change_permissions",
+                                                                "drag",
+                                                                "set_gripper",
+                                                                "claim_team_rover",
+                                                                "start_round",
+                                                                "end_round",
+                                                                "adjust_score",
+                                                                "set_team",
+                                                                "announce_names"});
 static_assert(kCommandNames.size() == std::variant_size_v<world::Command>);
 
 ProgressObserver make_observer(const ProgressLine& progress) {

@@ -62,6 +62,24 @@ std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
           read_optional<bool>(reader),     read_optional<bool>(reader),
           read_optional<bool>(reader),     read_optional<uint16_t>(reader),
           read_optional<uint16_t>(reader), read_optional<bool>(reader)};
+    case SetGripperCommand::kType:
+      return SetGripperCommand{read_bool(reader)};
+    case ClaimTeamRoverCommand::kType:
+      return ClaimTeamRoverCommand{reader.read<uint8_t>()};
+    case StartRoundCommand::kType:
+      return StartRoundCommand{};
+    case EndRoundCommand::kType:
+      return EndRoundCommand{};
+    case AdjustScoreCommand::kType:
+      return AdjustScoreCommand{.round = reader.read<uint32_t>(),
+                                .participant_id = {reader.read<uint32_t>()},
+                                .team = reader.read<uint8_t>(),
+                                .counter_index = reader.read<uint8_t>(),
+                                .amount = reader.read<int32_t>()};
+    case SetTeamCommand::kType:
+      return SetTeamCommand{{reader.read<uint32_t>()}, reader.read<uint8_t>()};
+    case AnnounceNamesCommand::kType:
+      return AnnounceNamesCommand{};
     default:
       return std::nullopt;
   }
@@ -121,6 +139,22 @@ void write_fields(const Command& command, ByteWriter& writer) {
             write_optional(writer, change.joint_quota);
             write_optional(writer, change.is_drive_only);
           },
+          [&](const SetGripperCommand& gripper) { writer.write(gripper.is_closed); },
+          [&](const ClaimTeamRoverCommand& claim) { writer.write(claim.team); },
+          [](const StartRoundCommand&) {},
+          [](const EndRoundCommand&) {},
+          [&](const AdjustScoreCommand& adjust) {
+            writer.write(adjust.round);
+            writer.write(adjust.participant_id.value);
+            writer.write(adjust.team);
+            writer.write(adjust.counter_index);
+            writer.write(adjust.amount);
+          },
+          [&](const SetTeamCommand& set) {
+            writer.write(set.participant_id.value);
+            writer.write(set.team);
+          },
+          [](const AnnounceNamesCommand&) {},
       },
       command);
 }
@@ -186,6 +220,13 @@ Result<void> validate_fields(const Command& command) {
             }
             return {};
           },
+          [](const AdjustScoreCommand& adjust) -> Result<void> {
+            if ((adjust.participant_id.value == 0) == (adjust.team == 0)) {
+              return make_error(ErrorCode::kInvalidArgument,
+                                "adjust_score needs exactly one of participant_id and team");
+            }
+            return {};
+          },
           [](const auto&) { return Result<void>(); },
       },
       command);
@@ -194,11 +235,11 @@ Result<void> validate_fields(const Command& command) {
 }  // namespace
 
 std::string_view get_status_name(CommandStatus status) {
-  static constexpr std::array<std::string_view, 13> kNames = {
+  static constexpr std::array<std::string_view, 16> kNames = {
       "ok",           "invalid",       "body_not_found",      "joint_not_found",
       "no_rover",     "not_permitted", "quota_exceeded",      "arena_full",
       "spawn_locked", "out_of_bounds", "participant_blocked", "not_paused",
-      "too_frequent"};
+      "too_frequent", "wrong_phase",   "out_of_reach",        "not_in_scene"};
   const auto index = static_cast<size_t>(status);
   return index < kNames.size() ? kNames[index] : "unknown";
 }
@@ -229,6 +270,10 @@ Result<Command> decode_command(ByteView bytes) {
 
 Result<void> validate_command(const Command& command) {
   TICKARENA_RETURN_IF_ERROR(validate_fields(command));
+  if (std::holds_alternative<ClaimTeamRoverCommand>(command)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "only a link can select a team; send claim_rover");
+  }
   const auto* spawn = std::get_if<SpawnCommand>(&command);
   return spawn != nullptr ? physics::validate_spin(spawn->body) : Result<void>();
 }
@@ -239,6 +284,11 @@ bool requires_teacher(const Command& command) {
            exceeds_student_size(spawn->body.shape);
   }
   return get_type(command) >= SetPausedCommand::kType;
+}
+
+bool requires_match(const Command& command) {
+  // These are the last alternatives of Command.
+  return command.index() >= Command(SetGripperCommand{}).index();
 }
 
 void write_permissions(ByteWriter& writer, const Permissions& permissions) {

@@ -154,6 +154,25 @@ struct DragCommand {
   bool operator==(const DragCommand&) const = default;
 };
 
+/// Welds the nearest body within the gripper's reach to the sender's rover, or releases it. The
+/// result's value is the id of the held body.
+struct SetGripperCommand {
+  static constexpr uint8_t kType = 12;
+  bool is_closed = true;
+
+  bool operator==(const SetGripperCommand&) const = default;
+};
+
+/// What the sequencer logs for the ClaimRoverCommand of a participant whose link has a team. No
+/// client may send it.
+struct ClaimTeamRoverCommand {
+  static constexpr uint8_t kType = 13;
+  /// Counts from 1, as in the commands below.
+  uint8_t team = 0;
+
+  bool operator==(const ClaimTeamRoverCommand&) const = default;
+};
+
 // The commands below need the teacher role.
 
 /// While the world is paused, ticks continue and commands apply, but nothing moves.
@@ -222,12 +241,58 @@ struct ChangePermissionsCommand {
   bool operator==(const ChangePermissionsCommand&) const = default;
 };
 
+/// Resets the world and starts the countdown. The result's value is the number of the round.
+struct StartRoundCommand {
+  static constexpr uint8_t kType = 23;
+
+  bool operator==(const StartRoundCommand&) const = default;
+};
+
+/// Ends the running round.
+struct EndRoundCommand {
+  static constexpr uint8_t kType = 24;
+
+  bool operator==(const EndRoundCommand&) const = default;
+};
+
+/// Adds to a counter of a team, or of a participant and their team.
+struct AdjustScoreCommand {
+  static constexpr uint8_t kType = 25;
+  /// 0 selects the latest round.
+  uint32_t round = 0;
+  /// Exactly one of this and `team` is 0.
+  ParticipantId participant_id;
+  uint8_t team = 0;
+  uint8_t counter_index = 0;
+  int32_t amount = 0;
+
+  bool operator==(const AdjustScoreCommand&) const = default;
+};
+
+/// Moves a participant and their rover to another team, in the lobby.
+struct SetTeamCommand {
+  static constexpr uint8_t kType = 26;
+  ParticipantId participant_id;
+  uint8_t team = 0;
+
+  bool operator==(const SetTeamCommand&) const = default;
+};
+
+/// Tells viewers that the approved names have changed. The sequencer logs it with each change.
+struct AnnounceNamesCommand {
+  static constexpr uint8_t kType = 27;
+
+  bool operator==(const AnnounceNamesCommand&) const = default;
+};
+
 using Command =
     std::variant<ClaimRoverCommand, ForceCommand, DriveCommand, SpawnCommand, JointCommand,
                  RemoveBodyCommand, RemoveJointCommand, SetPausedCommand, SingleStepCommand,
                  ResetCommand, SetSpawnLockedCommand, RemoveParticipantCommand,
                  SetPermissionsCommand, FittedJointCommand, ReturnRoverCommand, SetMotorCommand,
-                 ChangePermissionsCommand, DragCommand>;
+                 ChangePermissionsCommand, DragCommand, SetGripperCommand, ClaimTeamRoverCommand,
+                 StartRoundCommand, EndRoundCommand, AdjustScoreCommand, SetTeamCommand,
+                 AnnounceNamesCommand>;
 
 /// The result of applying a saved command. A command that fails changes nothing. The values and
 /// their names are part of the client protocol: append only.
@@ -249,6 +314,12 @@ enum class CommandStatus : uint8_t {
   kNotPaused = 11,
   /// A second single step in one tick, or a reset within kResetIntervalTicks of the previous one.
   kTooFrequent = 12,
+  /// The phase of the match, or the sender's status in the round, does not allow the command.
+  kWrongPhase = 13,
+  /// No free body that the gripper can hold is within its reach.
+  kOutOfReach = 14,
+  /// The scene has no match, or no gripper.
+  kNotInScene = 15,
 };
 
 /// Returns the stable snake_case name of `status`, or "unknown" for a value outside the enum.
@@ -266,6 +337,9 @@ enum class CommandStatus : uint8_t {
 
 /// Returns true if only a teacher or an admin may send `command`. Students may send the others.
 [[nodiscard]] bool requires_teacher(const Command& command);
+
+/// Returns true if `command` fails in a scene without a match.
+[[nodiscard]] bool requires_match(const Command& command);
 
 void write_permissions(ByteWriter& writer, const Permissions& permissions);
 [[nodiscard]] Permissions read_permissions(ByteReader& reader);

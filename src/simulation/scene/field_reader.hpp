@@ -44,6 +44,7 @@ class FieldReader {
   [[nodiscard]] size_t read_choice(std::span<const std::string_view> names,
                                    size_t default_index) const;
   [[nodiscard]] uint64_t read_integer(uint64_t maximum, uint64_t default_value) const;
+  [[nodiscard]] std::optional<double> read_number(double magnitude_max) const;
   [[nodiscard]] physics::Fixed read_fixed(physics::Fixed default_value = 0) const;
   [[nodiscard]] physics::Force read_force() const;
   [[nodiscard]] physics::Angle read_angle() const;
@@ -70,7 +71,6 @@ class FieldReader {
 
   /// Returns true if the field is present with `type`. Fails if it has another one.
   [[nodiscard]] bool check_type(JsonNode::Type type, std::string_view description) const;
-  [[nodiscard]] std::optional<double> read_number(double magnitude_max) const;
 
   const JsonNode* node_;
   uint32_t line_;

@@ -17,14 +17,13 @@ struct Generator {
   uint32_t default_body_count;
 };
 
-constexpr std::array<Generator, 8> kGenerators = {{
+constexpr std::array<Generator, 7> kGenerators = {{
     {"demo", generate_demo, 0},
     {"field", generate_field, 200},
     {"pile", generate_pile, 300},
     {"chains", generate_chains, 100},
     {"maze", generate_maze, 20},
     {"empty", generate_empty, 0},
-    {"sumo", generate_sumo, 0},
     {"pendulums", generate_pendulums, 0},
 }};
 

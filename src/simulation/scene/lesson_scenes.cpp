@@ -109,25 +109,6 @@ void generate_demo(SceneSize /*size*/, SceneBuilder& builder) {
   }
 }
 
-void generate_sumo(SceneSize /*size*/, SceneBuilder& builder) {
-  constexpr uint32_t kStartCount = 16;
-  constexpr uint32_t kMarkerCount = 48;
-  builder.make_top_down(11);
-  // Light balls mark the ring without stopping a rover.
-  for (uint32_t index = 0; index < kMarkerCount; ++index) {
-    const BodyId marker = builder.add_body(make_circle_shape(0.15),
-                                           offset_polar({}, 8, 2 * pi * index / kMarkerCount));
-    builder.get_body(marker).density = to_fixed(2);
-  }
-  builder.add_body(make_regular_polygon(8, 0.9), {});
-  for (uint32_t index = 0; index < kStartCount; ++index) {
-    // Each pair of rovers starts on opposite sides.
-    const uint32_t pair = index / 2;
-    const double angle = 2 * pi * pair * 3 / kStartCount + pi * (index % 2);
-    builder.add_rover_start(offset_polar({}, 5.5, angle), angle + pi);
-  }
-}
-
 void generate_pendulums(SceneSize /*size*/, SceneBuilder& builder) {
   constexpr double kPivotHeight = 11.5;
   builder.make_side_view(15, 14);

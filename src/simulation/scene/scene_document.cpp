@@ -4,58 +4,20 @@
 #include <limits>
 #include <map>
 
+#include "base/assert.hpp"
 #include "base/limits.hpp"
+#include "match_templates.hpp"
 #include "simulation/physics/engine.hpp"
 #include "simulation/scene/field_reader.hpp"
 #include "simulation/scene/generators.hpp"
+#include "simulation/scene/match_document.hpp"
+#include "simulation/scene/rover_starts.hpp"
 #include "simulation/world/population.hpp"
 
 namespace tickarena::scene {
 namespace {
 
 constexpr uint64_t kDocumentVersion = 1;
-
-/// A document without a kind starts from nothing.
-world::Scene read_base_scene(const FieldReader& root) {
-  const FieldReader kind = root.get_member("kind");
-  const FieldReader bodies = root.get_member("bodies");
-  const bool has_body_list = bodies.has_type(JsonNode::Type::kArray);
-  if (!kind.is_present() && has_body_list) {
-    for (const std::string_view key : {"seed", "rovers"}) {
-      if (const FieldReader field = root.get_member(key); field.is_present()) {
-        field.fail("the field would have no effect: it needs a kind");
-      }
-    }
-    const world::Rectangle bounds{physics::to_fixed(-10, -10), physics::to_fixed(10, 10)};
-    return {.bounds = bounds, .rovers = {.area = bounds}};
-  }
-  const std::vector<std::string_view> kinds = get_generator_kinds();
-  const std::string_view default_kind = bodies.is_present() ? "field" : "empty";
-  GeneratorParameters parameters;
-  parameters.kind =
-      kinds[kind.read_choice(kinds, std::ranges::find(kinds, default_kind) - kinds.begin())];
-  if (bodies.is_present() && !has_body_list) {
-    parameters.body_count = bodies.read_integer(world::kDynamicBodyCountMax, 0);
-  }
-  parameters.rover_count =
-      root.get_member("rovers").read_integer(world::kRoverCountMax, parameters.rover_count);
-  parameters.seed =
-      root.get_member("seed").read_integer(std::numeric_limits<uint64_t>::max(), parameters.seed);
-  Result<world::Scene> scene = generate_scene(parameters);
-  root.check_result(scene);
-  return std::move(scene).value_or(world::Scene{});
-}
-
-world::Rectangle read_rectangle(const FieldReader& field, const world::Rectangle& default_value) {
-  if (!field.is_present()) {
-    return default_value;
-  }
-  field.expect_keys({"min", "max"});
-  const world::Rectangle rectangle{field.get_required_member("min").read_vector(),
-                                   field.get_required_member("max").read_vector()};
-  field.check_result(world::validate_rectangle("the rectangle", rectangle));
-  return rectangle;
-}
 
 void read_settings(const FieldReader& root, physics::Settings& settings) {
   const FieldReader gravity = root.get_member("gravity");
@@ -88,18 +50,12 @@ void read_rover_placement(const FieldReader& root, world::Scene& scene) {
       root.get_member("bounds").is_present() ? scene.bounds : scene.rovers.area;
   scene.rovers.area = read_rectangle(root.get_member("rover_area"), default_area);
   const FieldReader starts = root.get_member("rover_starts");
-  if (starts.is_present()) {
+  if (starts.is_present() && scene.match && !scene.match->teams.empty()) {
+    starts.fail("the field would have no effect: the template's teams have their own starts");
+  } else if (starts.is_present()) {
     scene.rovers.start_poses.clear();
   }
-  for (const FieldReader& start : starts.get_elements(world::kRoverCountMax)) {
-    start.expect_keys({"position", "angle"});
-    const FieldReader field = start.get_required_member("position");
-    const physics::Vector2 position = field.read_vector();
-    if (!scene.bounds.contains(position)) {
-      field.fail("the position is outside the bounds");
-    }
-    scene.rovers.start_poses.push_back({position, start.get_member("angle").read_angle()});
-  }
+  read_rover_starts(starts, scene);
 }
 
 /// Returns the field that defines the shape.
@@ -128,7 +84,7 @@ FieldReader read_shape(const FieldReader& body, physics::Shape& shape) {
 
 physics::BodyDefinition read_body(const FieldReader& field) {
   field.expect_keys({"name", "type", "radius", "size", "vertices", "position", "angle", "velocity",
-                     "angular_velocity", "density", "friction", "restitution"});
+                     "angular_velocity", "density", "friction", "restitution", "tags"});
   physics::BodyDefinition body;
   body.type = static_cast<physics::BodyType>(
       field.get_member("type").read_choice({"static", "kinematic", "dynamic"}, 2));
@@ -231,6 +187,77 @@ physics::JointDefinition read_joint(const FieldReader& field, const BodyIdsByNam
   return joint;
 }
 
+/// Applies the document `root` to `scene`.
+world::Scene read_scene(const FieldReader& root, world::Scene scene) {
+  read_settings(root, scene.settings);
+  scene.starts_asleep =
+      root.get_member("starts_asleep")
+          .read_bool(scene.starts_asleep && scene.settings.gravity == physics::Vector2{});
+  scene.bounds = read_rectangle(root.get_member("bounds"), scene.bounds);
+  scene.permissions = read_permissions(root.get_member("permissions"));
+  scene.is_drive_only =
+      root.get_member("permissions").get_member("is_drive_only").read_bool(scene.is_drive_only);
+  const BodyIdsByName names = read_bodies(root.get_member("bodies"), scene);
+  const std::vector<FieldReader> joints =
+      root.get_member("joints").get_elements(physics::kJointCountMax);
+  for (const FieldReader& field : joints) {
+    scene.joints.push_back(read_joint(field, names, scene));
+  }
+  read_rover_placement(root, scene);
+  read_match(root, scene);
+  return scene;
+}
+
+world::Scene read_template(const MatchTemplate& match_template) {
+  const Result<JsonNode> tree = parse_json(match_template.document);
+  TICKARENA_ASSERT(tree.has_value());
+  std::optional<Error> error;
+  world::Scene scene = read_scene(FieldReader(*tree, error), {});
+  TICKARENA_ASSERT(!error);
+  return scene;
+}
+
+/// A document without a kind starts from nothing.
+world::Scene read_base_scene(const FieldReader& root) {
+  const FieldReader kind = root.get_member("kind");
+  const FieldReader bodies = root.get_member("bodies");
+  const bool has_body_list = bodies.has_type(JsonNode::Type::kArray);
+  if (!kind.is_present() && has_body_list) {
+    for (const std::string_view key : {"seed", "rovers"}) {
+      if (const FieldReader field = root.get_member(key); field.is_present()) {
+        field.fail("the field would have no effect: it needs a kind");
+      }
+    }
+    const world::Rectangle bounds{physics::to_fixed(-10, -10), physics::to_fixed(10, 10)};
+    return {.bounds = bounds, .rovers = {.area = bounds}};
+  }
+  std::vector<std::string_view> kinds = get_generator_kinds();
+  std::ranges::transform(kMatchTemplates, std::back_inserter(kinds), &MatchTemplate::kind);
+  const std::string_view default_kind = bodies.is_present() ? "field" : "empty";
+  GeneratorParameters parameters;
+  parameters.kind =
+      kinds[kind.read_choice(kinds, std::ranges::find(kinds, default_kind) - kinds.begin())];
+  if (bodies.is_present() && !has_body_list) {
+    parameters.body_count = bodies.read_integer(world::kDynamicBodyCountMax, 0);
+  }
+  parameters.rover_count =
+      root.get_member("rovers").read_integer(world::kRoverCountMax, parameters.rover_count);
+  parameters.seed =
+      root.get_member("seed").read_integer(std::numeric_limits<uint64_t>::max(), parameters.seed);
+  if (const auto* match_template =
+          std::ranges::find(kMatchTemplates, parameters.kind, &MatchTemplate::kind);
+      match_template != kMatchTemplates.end()) {
+    if (parameters.body_count) {
+      root.fail(fmt::format("bodies={} would have no effect: kind=\"{}\" has fixed contents",
+                            *parameters.body_count, parameters.kind));
+    }
+    return read_template(*match_template);
+  }
+  Result<world::Scene> scene = generate_scene(parameters);
+  root.check_result(scene);
+  return std::move(scene).value_or(world::Scene{});
+}
+
 /// Fails the element of `list` that defines object `index` of `count`. Generated objects come first
 /// and have no element.
 void fail_object(const FieldReader& list, size_t index, size_t count, std::string_view message) {
@@ -282,22 +309,8 @@ Result<Bytes> compile_scene(std::string_view document) {
   }
   root.expect_keys({"version", "kind", "seed", "rovers", "bodies", "joints", "gravity",
                     "linear_damping", "angular_damping", "bounds", "starts_asleep", "rover_starts",
-                    "rover_area", "permissions"});
-  world::Scene scene = read_base_scene(root);
-  read_settings(root, scene.settings);
-  scene.starts_asleep =
-      root.get_member("starts_asleep")
-          .read_bool(scene.starts_asleep && scene.settings.gravity == physics::Vector2{});
-  scene.bounds = read_rectangle(root.get_member("bounds"), scene.bounds);
-  scene.permissions = read_permissions(root.get_member("permissions"));
-  scene.is_drive_only = root.get_member("permissions").get_member("is_drive_only").read_bool(false);
-  read_rover_placement(root, scene);
-  const BodyIdsByName names = read_bodies(root.get_member("bodies"), scene);
-  const std::vector<FieldReader> joints =
-      root.get_member("joints").get_elements(physics::kJointCountMax);
-  for (const FieldReader& field : joints) {
-    scene.joints.push_back(read_joint(field, names, scene));
-  }
+                    "rover_area", "permissions", "match"});
+  const world::Scene scene = read_scene(root, read_base_scene(root));
   root.check_result(world::validate_scene(scene));
   if (!error) {
     check_objects_fit(scene, root);

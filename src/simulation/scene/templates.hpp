@@ -22,7 +22,6 @@ void generate_empty(SceneSize size, SceneBuilder& builder);
 // lesson_scenes.cpp. These have a fixed layout: they ignore `size.body_count`, and rovers beyond
 // their starts appear at random free positions.
 void generate_demo(SceneSize size, SceneBuilder& builder);
-void generate_sumo(SceneSize size, SceneBuilder& builder);
 void generate_pendulums(SceneSize size, SceneBuilder& builder);
 
 }  // namespace tickarena::scene

@@ -1,1 +1,1 @@
-tickarena_add_library(world tickarena::frozen tickarena::physics tickarena::view)
+tickarena_add_library(world tickarena::frozen tickarena::match tickarena::physics tickarena::view)

@@ -44,6 +44,10 @@ Result<void> validate_references(const WorldState& state) {
                         key.body_id);
     }
   }
+  if (state.match && !is_valid_match_state(state)) {
+    return make_error(ErrorCode::kCorruptData,
+                      "the match refers to an unknown body, joint or zone");
+  }
   return {};
 }
 
@@ -79,6 +83,15 @@ std::optional<std::string> find_ownership_difference(const Ownership& left,
   return std::nullopt;
 }
 
+Bytes encode_match_state(const WorldState& state) {
+  Bytes bytes;
+  if (state.match) {
+    ByteWriter writer(bytes);
+    write_match_state(writer, *state.match);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void CurrentWorld::save(Bytes& output) const {
@@ -103,6 +116,7 @@ void CurrentWorld::save(Bytes& output) const {
   state_.motor_targets.write(writer);
   state_.rover_starts.write(writer);
   writer.write(events_.has_stepped);
+  writer.write_bytes(encode_match_state(state_));
   state_.engine.save(output);
 }
 
@@ -132,6 +146,9 @@ Result<CurrentWorld> CurrentWorld::load(ByteView checkpoint) {
   state.motor_targets.read(reader);
   state.rover_starts.read(reader);
   const bool has_stepped = read_bool(reader);
+  if (scene->match) {
+    read_match_state(reader, *scene->match, state.match.emplace());
+  }
   if (reader.has_failed()) {
     return make_error(ErrorCode::kCorruptData,
                       "the checkpoint of size={} is truncated or malformed", checkpoint.size());
@@ -161,6 +178,9 @@ Result<CurrentWorld> CurrentWorld::create_fork(ByteView checkpoint) {
   state.ownership = {};
   state.holds = {};
   state.rover_starts = {};
+  if (state.match) {
+    convert_to_fork(*state.match);
+  }
   return world;
 }
 
@@ -193,6 +213,9 @@ std::optional<std::string> CurrentWorld::find_difference(const CurrentWorld& oth
   }
   if (state_.scene->bytes != other.scene->bytes) {
     return "scene differs";
+  }
+  if (encode_match_state(state_) != encode_match_state(other)) {
+    return "match differs";
   }
   if (state_.hash != other.hash) {
     return "only the hash chain differs";

@@ -1,9 +1,9 @@
 #include "simulation/world/command_executor.hpp"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
+#include "simulation/world/object_changes.hpp"
 #include "simulation/world/population.hpp"
 
 namespace tickarena::world {
@@ -76,17 +76,28 @@ CommandExecutor::Outcome CommandExecutor::decode_and_apply(ByteView data) {
                        (state_.controls.is_drive_only && !is_driving_command(*command)))) {
     return unexpected(kNotPermitted);
   }
+  if (!state_.match && requires_match(*command)) {
+    return unexpected(kNotInScene);
+  }
+  if (state_.match && !is_teacher_ && !get_match().permits_command(sender_, *command)) {
+    return unexpected(kWrongPhase);
+  }
   return std::visit([this](const auto& fields) { return apply(fields); }, *command);
 }
 
 CommandExecutor::Outcome CommandExecutor::apply(const ClaimRoverCommand& /*command*/) {
+  return apply(ClaimTeamRoverCommand{});
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const ClaimTeamRoverCommand& command) {
   if (const BodyId rover_id = state_.ownership.rovers.get_value(sender_); rover_id.value != 0) {
     return rover_id.value;
   }
   if (state_.ownership.rovers.get_size() >= kRoverCountMax) {
     return unexpected(kArenaFull);
   }
-  const Result<BodyId> body_id = create_rover(sender_, state_);
+  const Result<BodyId> body_id =
+      state_.match ? get_match().add_rover(sender_, command.team) : create_rover(sender_, state_);
   if (!body_id) {
     return unexpected(convert_engine_error(body_id.error()));
   }
@@ -203,7 +214,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const RemoveBodyCommand& command
         (!is_teacher_ && state_.ownership.is_rover(body_id))) {
       return unexpected(kNotPermitted);
     }
-    remove_body(body_id);
+    remove_body_and_player(body_id);
     return 0;
   });
 }
@@ -219,7 +230,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const RemoveJointCommand& comman
       joint->body_a != rover_id && joint->body_b != rover_id) {
     return unexpected(kNotPermitted);
   }
-  remove_joint(command.joint_id);
+  remove_joint(command.joint_id, state_, events_);
   return 0;
 }
 
@@ -231,23 +242,12 @@ CommandExecutor::Outcome CommandExecutor::apply(const ReturnRoverCommand& comman
     if (!is_teacher_ && state_.ownership.body_owners.get_value(body_id) != sender_) {
       return unexpected(kNotPermitted);
     }
-    const physics::BodyIndex index = *state_.engine.find_body(body_id);
     const std::optional<StartPose> start = select_return_pose(body_id, state_);
     if (!start) {
       return unexpected(kArenaFull);
     }
-    if (const auto result = state_.engine.validate_position(index, start->position); !result) {
+    if (const auto result = relocate_body(body_id, *start, state_, events_); !result) {
       return unexpected(convert_engine_error(result.error()));
-    }
-    for (const JointId joint_id : state_.engine.get_joint_ids(index)) {
-      remove_joint(joint_id);
-    }
-    // Cannot fail: the position is valid, and the rover is dynamic and has no joints.
-    std::ignore = state_.engine.set_pose(index, {start->position, start->angle});
-    state_.holds.erase_if([&](const auto& entry) { return entry.key.body_id == body_id; });
-    // Viewers replace an added body that exists, also while the world is paused.
-    if (std::ranges::count(events_.added_bodies, body_id) == 0) {
-      events_.added_bodies.push_back(body_id);
     }
     return 0;
   });
@@ -305,6 +305,9 @@ CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/)
     state_ = std::move(previous_state);
     return unexpected(kArenaFull);
   }
+  if (state_.match) {
+    get_match().enter_lobby();
+  }
   events_.is_reset = true;
   return 0;
 }
@@ -345,10 +348,10 @@ CommandExecutor::Outcome CommandExecutor::apply(const RemoveParticipantCommand& 
     return unexpected(kArenaFull);
   }
   for (const JointId joint_id : collect_owned_ids(ownership.joint_owners, participant_id)) {
-    remove_joint(joint_id);
+    remove_joint(joint_id, state_, events_);
   }
   for (const BodyId body_id : collect_owned_ids(ownership.body_owners, participant_id)) {
-    remove_body(body_id);
+    remove_body_and_player(body_id);
   }
   state_.holds.erase_if([&](const auto& entry) { return entry.key.sender == participant_id; });
   return 0;
@@ -373,12 +376,50 @@ CommandExecutor::Outcome CommandExecutor::apply(const ChangePermissionsCommand& 
   return 0;
 }
 
+CommandExecutor::Outcome CommandExecutor::apply(const SetGripperCommand& command) {
+  return get_match().set_gripper(sender_, command.is_closed);
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const StartRoundCommand& /*command*/) {
+  const match::Phase phase = state_.match->scoreboard.status.phase;
+  if (phase == match::Phase::kCountdown || phase == match::Phase::kRunning) {
+    return unexpected(kWrongPhase);
+  }
+  return apply(ResetCommand{}).map([&](uint32_t /*value*/) {
+    get_match().start_countdown();
+    return state_.match->scoreboard.status.round;
+  });
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const EndRoundCommand& /*command*/) {
+  if (state_.match->scoreboard.status.phase != match::Phase::kRunning) {
+    return unexpected(kWrongPhase);
+  }
+  get_match().end_round();
+  return 0;
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const AdjustScoreCommand& command) {
+  return get_match().adjust_score(command);
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const SetTeamCommand& command) {
+  return get_match().set_team(command);
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const AnnounceNamesCommand& /*command*/) {
+  ++state_.match->scoreboard.status.names_revision;
+  return 0;
+}
+
 bool CommandExecutor::is_driving_command(const Command& command) const {
   if (const auto* drive = std::get_if<DriveCommand>(&command)) {
     return drive->body_id == kOwnRover ||
            drive->body_id == state_.ownership.rovers.get_value(sender_);
   }
   return std::holds_alternative<ClaimRoverCommand>(command) ||
+         std::holds_alternative<ClaimTeamRoverCommand>(command) ||
+         std::holds_alternative<SetGripperCommand>(command) ||
          std::holds_alternative<ReturnRoverCommand>(command);
 }
 
@@ -445,31 +486,13 @@ CommandExecutor::Outcome CommandExecutor::set_hold(const HoldKey& key, const Hol
   return 0;
 }
 
-void CommandExecutor::remove_body(BodyId body_id) {
-  physics::Engine& engine = state_.engine;
-  Ownership& ownership = state_.ownership;
-  const physics::BodyIndex index = *engine.find_body(body_id);
-  for (const JointId joint_id : engine.get_joint_ids(index)) {
-    remove_joint(joint_id);
+void CommandExecutor::remove_body_and_player(BodyId body_id) {
+  const ParticipantId owner = state_.ownership.body_owners.get_value(body_id);
+  const bool is_rover = state_.ownership.is_rover(body_id);
+  remove_body(body_id, state_, events_);
+  if (is_rover && state_.match) {
+    get_match().withdraw_player(owner);
   }
-  if (engine.get_body_definition(index).type != physics::BodyType::kDynamic) {
-    --state_.counters.non_dynamic_body_count;
-  }
-  engine.remove_body(index);
-  if (ownership.is_rover(body_id)) {
-    ownership.rovers.erase(ownership.body_owners.get_value(body_id));
-  }
-  ownership.body_owners.erase(body_id);
-  state_.rover_starts.erase(body_id);
-  state_.holds.erase_if([&](const auto& entry) { return entry.key.body_id == body_id; });
-  events_.removed_bodies.push_back(body_id);
-}
-
-void CommandExecutor::remove_joint(JointId joint_id) {
-  state_.engine.remove_joint(joint_id);
-  state_.ownership.joint_owners.erase(joint_id);
-  state_.motor_targets.erase(joint_id);
-  events_.removed_joints.push_back(joint_id);
 }
 
 }  // namespace tickarena::world

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/world/world_state.hpp"
+#include "simulation/world/match_controller.hpp"
 
 namespace tickarena::world {
 
@@ -20,8 +20,7 @@ class CommandExecutor {
   [[nodiscard]] bool is_step_requested() const { return is_step_requested_; }
 
  private:
-  /// The value of a command that succeeded, or the status of one that failed.
-  using Outcome = tl::expected<uint32_t, CommandStatus>;
+  using Outcome = MatchController::Outcome;
   using BodyLookup = tl::expected<BodyId, CommandStatus>;
 
   Outcome decode_and_apply(ByteView data);
@@ -44,12 +43,19 @@ class CommandExecutor {
   Outcome apply(const RemoveParticipantCommand& command);
   Outcome apply(const SetPermissionsCommand& command);
   Outcome apply(const ChangePermissionsCommand& command);
+  Outcome apply(const SetGripperCommand& command);
+  Outcome apply(const ClaimTeamRoverCommand& command);
+  Outcome apply(const StartRoundCommand& command);
+  Outcome apply(const EndRoundCommand& command);
+  Outcome apply(const AdjustScoreCommand& command);
+  Outcome apply(const SetTeamCommand& command);
+  Outcome apply(const AnnounceNamesCommand& command);
 
   /// Resolves kOwnRover and checks that the body exists.
   [[nodiscard]] BodyLookup resolve_body(BodyId body_id) const;
   /// Also checks that the sender may push and link the body.
   [[nodiscard]] BodyLookup resolve_movable_body(BodyId body_id) const;
-  /// Returns true if `command` claims, drives or returns the sender's rover.
+  /// Returns true if `command` claims, drives or returns the sender's rover, or sets its gripper.
   [[nodiscard]] bool is_driving_command(const Command& command) const;
   [[nodiscard]] bool may_move(ParticipantId owner) const;
   [[nodiscard]] bool may_remove(ParticipantId owner) const;
@@ -61,8 +67,9 @@ class CommandExecutor {
   Outcome set_hold(const HoldKey& key, const Hold& hold);
   /// Returns false if a body or joint did not fit.
   bool restore_scene(const Scene& scene, const WorldState& previous_state);
-  void remove_body(BodyId body_id);
-  void remove_joint(JointId joint_id);
+  /// Also withdraws the owner of a rover from the match.
+  void remove_body_and_player(BodyId body_id);
+  [[nodiscard]] MatchController get_match() const { return {state_, events_}; }
 
   WorldState& state_;
   TickEvents& events_;

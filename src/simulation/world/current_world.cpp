@@ -11,7 +11,9 @@
 #include "simulation/formats/fixed_math.hpp"
 #include "simulation/world/command_executor.hpp"
 #include "simulation/world/held_commands.hpp"
+#include "simulation/world/match_controller.hpp"
 #include "simulation/world/population.hpp"
+#include "simulation/world/rule_evaluator.hpp"
 
 namespace tickarena::world {
 namespace {
@@ -22,6 +24,7 @@ void clear_events(TickEvents& events) {
   events.results.clear();
   events.is_reset = false;
   events.has_stepped = false;
+  events.has_changes_after_step = false;
   events.added_bodies.clear();
   events.added_joints.clear();
   events.removed_bodies.clear();
@@ -83,6 +86,11 @@ Result<CurrentWorld> CurrentWorld::create(ByteView scene_bytes) {
       .hash = hash_bytes(scene_bytes),
       .controls = {.permissions = scene->permissions, .is_drive_only = scene->is_drive_only}};
   TICKARENA_RETURN_IF_ERROR(populate_scene(*scene, state));
+  if (scene->match) {
+    state.match.emplace();
+    TickEvents unused_events;
+    MatchController(state, unused_events).enter_lobby();
+  }
   return CurrentWorld(std::move(state));
 }
 
@@ -94,11 +102,17 @@ void CurrentWorld::run_tick(std::span<const TickCommand> commands) {
   }
   open_tick_.reset();
   state_.hash = compute_hash();
+  if (state_.match) {
+    state_.hash = mix_bits(state_.hash ^ update_match_hash(*state_.match));
+  }
 }
 
 void CurrentWorld::apply_commands(std::span<const TickCommand> commands, size_t end_index) {
   if (!open_tick_) {
     clear_events(events_);
+    if (state_.match) {
+      state_.match->tick_events.clear();
+    }
     state_.tick = state_.tick.next();
     const bool has_upgrade = !commands.empty() && is_supported_upgrade(commands.back());
     open_tick_ = OpenTick{.upgrade_count = has_upgrade ? 1U : 0U, .is_step_requested = false};
@@ -145,6 +159,9 @@ void CurrentWorld::step() {
   }
   engine.step();
   events_.has_stepped = true;
+  if (state_.match) {
+    evaluate_rules(state_, events_);
+  }
 }
 
 uint64_t CurrentWorld::compute_hash() const {
@@ -165,8 +182,12 @@ uint64_t CurrentWorld::compute_hash() const {
 }
 
 bool CurrentWorld::is_idle() const {
+  const match::Phase phase =
+      state_.match ? state_.match->scoreboard.status.phase : match::Phase::kLobby;
+  const bool has_running_clock =
+      phase == match::Phase::kCountdown || phase == match::Phase::kRunning;
   return state_.controls.is_paused ||
-         (state_.holds.get_size() == 0 && !state_.engine.has_awake_bodies());
+         (!has_running_clock && state_.holds.get_size() == 0 && !state_.engine.has_awake_bodies());
 }
 
 void CurrentWorld::corrupt_body(bool is_awake, uint64_t seed) {

@@ -29,6 +29,10 @@ class CurrentWorld {
   [[nodiscard]] const Rectangle& get_bounds() const { return state_.scene->bounds; }
   [[nodiscard]] const Controls& get_controls() const { return state_.controls; }
   [[nodiscard]] const Ownership& get_ownership() const { return state_.ownership; }
+  [[nodiscard]] std::optional<MatchReference> find_match() const {
+    return state_.match ? std::optional(MatchReference{*state_.scene->match, *state_.match})
+                        : std::nullopt;
+  }
 
   [[nodiscard]] std::optional<std::string> find_difference(const CurrentWorld& other_world) const;
   void corrupt_body(bool is_awake, uint64_t seed);

@@ -3,6 +3,7 @@
 #include "simulation/formats/replica_checkpoint.hpp"
 #include "simulation/physics/moved_poses.hpp"
 #include "simulation/view/step_clock.hpp"
+#include "simulation/world/match_sections.hpp"
 
 namespace tickarena {
 namespace {
@@ -126,6 +127,18 @@ void add_poses(const world::EngineView& engine, view::TickChanges& changes) {
   }
 }
 
+/// Skips the bodies that were removed.
+void add_listed_poses(const world::EngineView& engine, std::span<const BodyId> ids,
+                      view::TickChanges& changes) {
+  changes.poses.clear();
+  for (const BodyId id : ids) {
+    if (const auto index = engine.find_body(id)) {
+      const physics::BodyState body = engine.get_body_state(*index);
+      changes.poses.push_back({id, convert_pose(body.pose), !body.is_awake});
+    }
+  }
+}
+
 view::ArenaProperties describe_properties(const world::World& world) {
   return {.is_paused = world.get_controls().is_paused,
           .is_spawn_locked = world.get_controls().is_spawn_locked,
@@ -135,9 +148,14 @@ view::ArenaProperties describe_properties(const world::World& world) {
 }
 
 /// Each extension is a function of the world's hashed state alone, so checkpoints omit them.
-void describe_extensions(const world::World& world, std::vector<view::Extension>& extensions) {
+/// Unless `is_complete`, some that the last tick left unchanged are not listed.
+void describe_extensions(const world::World& world, bool is_complete,
+                         std::vector<view::Extension>& extensions) {
   extensions.push_back(view::encode_step_clock(world.get_engine().get_step_count(),
                                                world.get_tick(), world.get_controls().is_paused));
+  if (const auto reference = world.find_match()) {
+    world::append_match_extensions(*reference, is_complete, extensions);
+  }
 }
 
 }  // namespace
@@ -175,7 +193,7 @@ Result<FrameProducer> FrameProducer::load(ByteView checkpoint) {
                       view->get_header().tick, world->get_tick());
   }
   std::vector<view::Extension> extensions;
-  describe_extensions(*world, extensions);
+  describe_extensions(*world, /*is_complete=*/true, extensions);
   view->restore_extensions(extensions);
   return FrameProducer(std::move(*world), std::move(*view));
 }
@@ -214,14 +232,16 @@ const view::TickChanges& FrameProducer::collect_changes(bool is_reset) const {
         {result.index, static_cast<uint8_t>(result.status), result.value});
   }
   changes.properties = describe_properties(world_);
-  describe_extensions(world_, changes.extensions);
+  describe_extensions(world_, is_reset, changes.extensions);
   changes.is_reset = is_reset;
   if (is_reset) {
     add_all_objects(world_, changes);
   } else {
     add_changed_objects(world_, changes);
   }
-  if (events.has_stepped) {
+  if (events.has_changes_after_step) {
+    add_listed_poses(world_.get_engine(), world_.find_match()->state.moved_body_ids, changes);
+  } else if (events.has_stepped) {
     add_poses(world_.get_engine(), changes);
   } else {
     changes.poses.clear();

@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "base/time.hpp"
+#include "simulation/formats/csv_field.hpp"
 
 namespace tickarena::world {
 namespace {
@@ -52,19 +53,6 @@ double measure_is_paused(const World& world) {
     return 0;
   }
   return events.is_step_unknown ? std::numeric_limits<double>::quiet_NaN() : 1;
-}
-
-/// A spreadsheet evaluates a field that starts like a formula even if it is quoted, but not after
-/// an apostrophe.
-std::string format_text_field(std::string_view text) {
-  const size_t start = text.find_first_not_of(' ');
-  const bool is_formula =
-      start != std::string_view::npos && text.find_first_of("=+-@\t\r\n") == start;
-  std::string field = is_formula ? "\"'" : "\"";
-  for (const char character : text) {
-    field.append(character == '"' ? 2 : 1, character);
-  }
-  return field + '"';
 }
 
 }  // namespace

@@ -24,10 +24,19 @@ bool has_clearance(const WorldState& state, const StartPose& pose, BodyId ignore
   return !state.engine.overlaps_circle(pose.position, kRoverClearance, ignored_id);
 }
 
-/// Returns the next free start of the scene's list that is, or is not, another rover's start.
-std::optional<RoverStart> find_listed_start(const WorldState& state, bool is_shared,
-                                            uint32_t& placement_count, BodyId ignored_id = {}) {
+/// Returns null if `owner` has no team.
+const match::Team* find_team(const WorldState& state, ParticipantId owner) {
+  const match::Player* player = state.match ? state.match->scoreboard.find_player(owner) : nullptr;
+  return player != nullptr && player->team != 0 ? &state.scene->match->teams[player->team - 1]
+                                                : nullptr;
+}
+
+/// Returns the next free start that `owner` may use and that is, or is not, another rover's start.
+std::optional<RoverStart> find_listed_start(const WorldState& state, ParticipantId owner,
+                                            bool is_shared, uint32_t& placement_count,
+                                            BodyId ignored_id = {}) {
   const std::vector<StartPose>& poses = state.scene->rovers.start_poses;
+  const match::Team* team = find_team(state, owner);
   std::bitset<kRoverCountMax> assigned_indices;
   for (const auto& [rover_id, start] : state.rover_starts.get_entries()) {
     if (start.index < poses.size()) {
@@ -38,7 +47,8 @@ std::optional<RoverStart> find_listed_start(const WorldState& state, bool is_sha
   for (uint32_t offset = 0; offset < poses.size() && attempt_count < kStartPoseAttemptCount;
        ++offset) {
     const auto index = static_cast<uint32_t>((placement_count + offset) % poses.size());
-    if (assigned_indices[index] != is_shared) {
+    if (assigned_indices[index] != is_shared ||
+        (team != nullptr && index - team->first_start_index >= team->start_count)) {
       continue;
     }
     if (has_clearance(state, poses[index], ignored_id)) {
@@ -50,21 +60,27 @@ std::optional<RoverStart> find_listed_start(const WorldState& state, bool is_sha
   return std::nullopt;
 }
 
-RoverStart select_start(const WorldState& state, uint32_t& placement_count,
+RoverStart select_start(const WorldState& state, ParticipantId owner, uint32_t& placement_count,
                         BodyId ignored_id = {}) {
   for (const bool is_shared : {false, true}) {
-    if (const auto start = find_listed_start(state, is_shared, placement_count, ignored_id)) {
+    if (const auto start =
+            find_listed_start(state, owner, is_shared, placement_count, ignored_id)) {
       return *start;
     }
   }
   placement_count +=
       std::min<uint32_t>(state.scene->rovers.start_poses.size(), kStartPoseAttemptCount);
-  const Rectangle& area = state.scene->rovers.area;
+  const match::Team* team = find_team(state, owner);
+  const Rectangle area = team != nullptr ? Rectangle{team->area_minimum, team->area_maximum}
+                                         : state.scene->rovers.area;
   Random random(placement_count++);
   StartPose pose = draw_pose(area, random);
   for (uint32_t attempt = 1;
        attempt < kRandomPoseAttemptCount && !has_clearance(state, pose, ignored_id); ++attempt) {
     pose = draw_pose(area, random);
+  }
+  if (team != nullptr && team->start_count != 0) {
+    pose.angle = state.scene->rovers.start_poses[team->first_start_index].angle;
   }
   return {pose};
 }
@@ -140,9 +156,19 @@ Result<void> transform_anchor(const physics::BodyDefinition& source, physics::Ve
 }  // namespace
 
 std::shared_ptr<const StoredScene> store_scene(ByteView bytes, const Scene& scene) {
-  return std::make_shared<const StoredScene>(
-      StoredScene{Bytes(bytes), scene.bounds, scene.rovers, scene.body_names,
-                  static_cast<uint32_t>(scene.bodies.size())});
+  StoredScene stored{Bytes(bytes),
+                     scene.bounds,
+                     scene.rovers,
+                     scene.body_names,
+                     static_cast<uint32_t>(scene.bodies.size()),
+                     scene.match};
+  if (scene.match) {
+    for (const match::TaggedBody& tagged : scene.match->tagged_bodies) {
+      const physics::BodyDefinition& body = scene.bodies[tagged.index];
+      stored.tagged_poses.assign(tagged.index, {body.position, body.angle});
+    }
+  }
+  return std::make_shared<const StoredScene>(std::move(stored));
 }
 
 Result<void> populate_scene(const Scene& scene, WorldState& state) {
@@ -186,9 +212,17 @@ Result<void> fit_anchors(const physics::BodyDefinition& body_a,
 }
 
 Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
-  RoverStart start = select_start(state, state.counters.placement_count);
+  RoverStart start = select_start(state, owner, state.counters.placement_count);
   start.pose = avoid_full_position(state, start.pose);
   return create_rover_at(owner, start, state);
+}
+
+StartPose assign_new_start(BodyId rover_id, WorldState& state) {
+  state.rover_starts.erase(rover_id);
+  const RoverStart start = select_start(state, state.ownership.body_owners.get_value(rover_id),
+                                        state.counters.placement_count, rover_id);
+  state.rover_starts.assign(rover_id, start);
+  return start.pose;
 }
 
 Result<void> restore_rovers(const WorldState& previous, WorldState& state) {
@@ -213,8 +247,9 @@ Result<void> restore_rovers(const WorldState& previous, WorldState& state) {
   TICKARENA_RETURN_IF_ERROR(create_missing_rovers(
       [&](BodyId rover_id) { return find_own_start(rover_id, /*is_listed=*/true); }));
   // A rover that found every listed start occupied takes one that is vacant now.
-  TICKARENA_RETURN_IF_ERROR(create_missing_rovers([&](BodyId /*rover_id*/) {
-    return find_listed_start(state, /*is_shared=*/false, state.counters.placement_count);
+  TICKARENA_RETURN_IF_ERROR(create_missing_rovers([&](BodyId rover_id) {
+    return find_listed_start(state, previous.ownership.body_owners.get_value(rover_id),
+                             /*is_shared=*/false, state.counters.placement_count);
   }));
   TICKARENA_RETURN_IF_ERROR(create_missing_rovers(
       [&](BodyId rover_id) { return find_own_start(rover_id, /*is_listed=*/false); }));
@@ -239,7 +274,9 @@ std::optional<StartPose> select_return_pose(BodyId rover_id, const WorldState& s
       return start;
     }
     if (uint32_t placement_count = state.counters.placement_count; !other_start) {
-      other_start = select_start(state, placement_count, rover_id).pose;
+      other_start = select_start(state, state.ownership.body_owners.get_value(rover_id),
+                                 placement_count, rover_id)
+                        .pose;
     }
     if (is_free(*other_start)) {
       return other_start;

@@ -22,6 +22,9 @@ namespace tickarena::world {
 /// leaves the scene's rover area if that admits no further body.
 [[nodiscard]] Result<BodyId> create_rover(ParticipantId owner, WorldState& state);
 
+/// Replaces the start of a rover whose owner changed teams, and returns it.
+StartPose assign_new_start(BodyId rover_id, WorldState& state);
+
 /// Creates a rover in `state` for each participant who has one in `previous`, at the same start if
 /// that is free.
 [[nodiscard]] Result<void> restore_rovers(const WorldState& previous, WorldState& state);

@@ -88,6 +88,26 @@ Result<void> validate_count(std::string_view name, size_t count, size_t count_ma
   return {};
 }
 
+/// Checks the references of the scene's match to its starts and bodies.
+Result<void> validate_match_references(const Scene& scene) {
+  for (const match::Team& team : scene.match->teams) {
+    TICKARENA_RETURN_IF_ERROR(
+        validate_rectangle("rover_area", {team.area_minimum, team.area_maximum}));
+    const size_t start_count = scene.rovers.start_poses.size();
+    TICKARENA_RETURN_IF_ERROR(
+        validate_count("first_start_index", team.first_start_index, start_count));
+    TICKARENA_RETURN_IF_ERROR(
+        validate_count("start_count", team.start_count, start_count - team.first_start_index));
+  }
+  for (const match::TaggedBody& body : scene.match->tagged_bodies) {
+    if (body.index >= scene.bodies.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "tagged body index={} does not exist",
+                        body.index);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> validate_rectangle(std::string_view name, const Rectangle& rectangle) {
@@ -135,7 +155,7 @@ Result<void> validate_scene(const Scene& scene) {
       }
     }
   }
-  return {};
+  return scene.match ? validate_match_references(scene) : Result<void>();
 }
 
 void write_format_header(ByteWriter& writer, ByteView magic,
@@ -194,6 +214,9 @@ Bytes encode_scene(const Scene& scene) {
     write_body_names(writer, scene.body_names);
     writer.write(scene.is_drive_only);
   }
+  if (scene.match) {
+    match::write_definition(writer, *scene.match);
+  }
   return bytes;
 }
 
@@ -219,6 +242,9 @@ Result<Scene> decode_scene(ByteView bytes) {
   if (scene.engine_version >= 2) {
     scene.body_names = read_body_names(reader, scene.bodies.size());
     scene.is_drive_only = read_bool(reader);
+  }
+  if (scene.engine_version >= 4 && !reader.get_remaining().empty()) {
+    scene.match = match::read_definition(reader);
   }
   if (!reader.is_complete()) {
     return make_error(ErrorCode::kCorruptData, "the scene of size={} is truncated or malformed",

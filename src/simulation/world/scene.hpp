@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "simulation/formats/command.hpp"
 #include "simulation/formats/definitions.hpp"
+#include "simulation/match/definition.hpp"
 
 namespace tickarena::world {
 
@@ -64,6 +65,8 @@ struct Scene {
   // Engine version 1 stores none of the fields below.
   BodyNames body_names;
   bool is_drive_only = false;
+  /// Needs engine version 4.
+  std::optional<match::Definition> match;
 
   bool operator==(const Scene&) const = default;
 };

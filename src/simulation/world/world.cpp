@@ -97,6 +97,26 @@ const Ownership& World::get_ownership() const {
   return *std::visit([](const auto& world) { return &world.get_ownership(); }, world_);
 }
 
+std::optional<MatchReference> World::find_match() const {
+  const auto* world = std::get_if<CurrentWorld>(&world_);
+  return world != nullptr ? world->find_match() : std::nullopt;
+}
+
+Result<match::Results> World::collect_results() const {
+  const std::optional<MatchReference> reference = find_match();
+  if (!reference) {
+    return make_error(ErrorCode::kNotFound, "the arena's scene has no match");
+  }
+  match::Results results{reference->definition, get_tick(), get_engine().get_step_count()};
+  for (const auto& round : reference->state.past_rounds) {
+    results.rounds.push_back(*round);
+  }
+  if (reference->state.scoreboard.status.phase >= match::Phase::kRunning) {
+    results.rounds.push_back(reference->state.scoreboard);
+  }
+  return results;
+}
+
 std::optional<std::string> World::find_difference(const World& other_world) const {
   return std::visit(
       [&]<typename Version>(const Version& world) -> std::optional<std::string> {

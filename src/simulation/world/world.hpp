@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "simulation/match/report.hpp"
 #include "simulation/world/current_world.hpp"
 #include "simulation/world/frozen_world.hpp"
 
@@ -54,6 +55,11 @@ class World {
   [[nodiscard]] const Rectangle& get_bounds() const;
   [[nodiscard]] const Controls& get_controls() const;
   [[nodiscard]] const Ownership& get_ownership() const;
+  /// Returns nothing if the scene has no match. Valid until the world runs a tick or is moved.
+  [[nodiscard]] std::optional<MatchReference> find_match() const;
+
+  /// Returns the rounds that the world holds, or kNotFound if the scene has no match.
+  [[nodiscard]] Result<match::Results> collect_results() const;
 
   /// Names the first body, joint or participant and the field in which the two states differ.
   [[nodiscard]] std::optional<std::string> find_difference(const World& other_world) const;

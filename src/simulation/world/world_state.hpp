@@ -8,6 +8,7 @@
 #include "simulation/formats/command.hpp"
 #include "simulation/physics/engine.hpp"
 #include "simulation/world/flat_map.hpp"
+#include "simulation/world/match_state.hpp"
 #include "simulation/world/scene.hpp"
 
 namespace tickarena::world {
@@ -28,6 +29,9 @@ struct StoredScene {
   RoverPlacement rovers;
   BodyNames body_names;
   uint32_t body_count = 0;
+  std::optional<match::Definition> match;
+  /// The initial poses of the match's tagged bodies, by index.
+  FlatMap<uint32_t, StartPose> tagged_poses;
 };
 
 /// What teachers set.
@@ -127,6 +131,8 @@ struct WorldState {
   FlatMap<HoldKey, Hold> holds;
   FlatMap<JointId, MotorTarget> motor_targets;
   FlatMap<BodyId, RoverStart> rover_starts;
+  /// Present if the scene has a match.
+  OptionalMatchState match;
 };
 
 struct CommandResult {
@@ -148,6 +154,8 @@ struct TickEvents {
   bool is_reset = false;
   /// The engine stepped, so Engine::get_moved_bodies() is valid.
   bool has_stepped = false;
+  /// A rule acted after the step, so MatchState::moved_body_ids replaces that list.
+  bool has_changes_after_step = false;
   /// The tick is that of a checkpoint of engine version 1 or 2, which lacks `has_stepped`.
   bool is_step_unknown = false;
   std::vector<BodyId> added_bodies;

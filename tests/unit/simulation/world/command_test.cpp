@@ -30,7 +30,14 @@ std::vector<Command> make_one_of_each() {
           SetSpawnLockedCommand{false},
           RemoveParticipantCommand{ParticipantId{5}, true},
           ChangePermissionsCommand{.can_move_others = false, .joint_quota = 4},
-          SetPermissionsCommand{{.can_move_others = true, .body_quota = 3}}};
+          SetPermissionsCommand{{.can_move_others = true, .body_quota = 3}},
+          SetGripperCommand{false},
+          ClaimTeamRoverCommand{2},
+          StartRoundCommand{},
+          EndRoundCommand{},
+          AdjustScoreCommand{3, {4}, 0, 1, -5},
+          SetTeamCommand{{6}, 2},
+          AnnounceNamesCommand{}};
 }
 
 TEST(Command, EveryTypeSurvivesEncoding) {

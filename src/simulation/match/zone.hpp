@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.hpp"
+#include "simulation/formats/units.hpp"
+
+namespace tickarena::match {
+
+/// 0xRRGGBB.
+using Color = uint32_t;
+inline constexpr Color kColorMax = 0xFFFFFF;
+
+/// A region of the floor, edges included. Nothing collides with it.
+struct Zone {
+  std::string name;
+  /// Viewers and floor sensors do not see a zone without a color.
+  std::optional<Color> color;
+  /// If 0, `points` is a convex, counterclockwise polygon. Otherwise the zone is everything within
+  /// this distance of the polyline `points`, which is a circle if there is one point.
+  physics::Fixed radius = 0;
+  std::vector<physics::Vector2> points;
+
+  bool operator==(const Zone&) const = default;
+};
+
+/// Checks the shape. Returns kInvalidArgument.
+[[nodiscard]] Result<void> validate_zone(const Zone& zone);
+
+/// `zone` must be valid, and each coordinate of `point` within 1,000 m.
+[[nodiscard]] bool contains_point(const Zone& zone, physics::Vector2 point);
+
+/// Returns the last colored zone that contains `point`, or null.
+[[nodiscard]] const Zone* find_visible_zone(std::span<const Zone> zones, physics::Vector2 point);
+
+}  // namespace tickarena::match
