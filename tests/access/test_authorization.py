@@ -32,6 +32,9 @@ ENDPOINTS = [
     ("POST", ARENA + "/actions", TEACHERS, {"action": "resume"}),
     ("GET", ARENA + "/controls", TEACHERS, None),
     ("GET", ARENA + "/objects", MEMBERS - {"spectator"}, None),
+    ("GET", ARENA + "/results", TEACHERS, UNSATISFIABLE),
+    ("GET", ARENA + "/names", MEMBERS, None),
+    ("POST", ARENA + "/names", TEACHERS, UNSATISFIABLE),
     ("GET", ARENA + "/history", TEACHERS, None),
     ("GET", ARENA + "/file", TEACHERS, None),
     ("POST", ARENA + "/fork", OWNER, {}),
@@ -76,11 +79,15 @@ STUDENT_COMMANDS = [
     bytes([9, 0, 0, 0, 0]),
     bytes([10, 1, 0, 0, 0]) + bytes(6),
     bytes([11, *bytes(12), 1]),
+    bytes([12, 1]),
 ]
+# No client may send these.
+SEQUENCER_COMMANDS = [bytes([13, 1])]
 TEACHER_COMMANDS = [
     bytes(payload)
     for payload in ([16, 0], [17], [18], [19, 0], [20, 99, 0, 0, 0, 0], [21, 1, 0, 0, 9, 0, 9, 0])
 ] + [bytes([22]) + bytes(6)]
+TEACHER_COMMANDS += map(bytes, ([23], [24], [25, *bytes(8), 1, *bytes(5)], [26, *bytes(5)], [27]))
 
 
 class AuthorizationTest(ClusterTest):
@@ -138,7 +145,7 @@ class AuthorizationTest(ClusterTest):
         ).read_text()
         commands = STUDENT_COMMANDS + TEACHER_COMMANDS
         self.assertEqual(
-            [payload[0] for payload in commands],
+            sorted(payload[0] for payload in commands + SEQUENCER_COMMANDS),
             [int(text) for text in re.findall(r"kType = (\d+);", header)],
         )
         arena, tokens = await self.create_callers()

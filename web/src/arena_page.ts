@@ -1,18 +1,21 @@
 import { Api, type Arena } from "tickarena";
+import { ApprovedNames } from "./approved_names";
 import { CameraControls } from "./camera_controls";
 // Loaded with the page, because a style sheet that fails to load on demand is not requested again.
 import "./code/code_panel.css";
 import { setAction } from "./controls";
-import { getElement, showHeading, showPage } from "./dom";
+import { addShortcutListener, getElement, showHeading, showPage } from "./dom";
 import { ExperimentPanel } from "./experiment_panel";
 import { joinWithStoredIdentity } from "./join_page";
 import { makeRecentReplayLink, type PageLink } from "./links";
+import { MatchDisplay } from "./match_display";
 import { reportOutcome } from "./messages";
 import { PermissionsMenu } from "./permissions_menu";
 import { PointerTools } from "./pointer_tools";
 import { Playback } from "./render/playback";
 import { Renderer } from "./render/renderer";
 import { RosterPanel } from "./roster_panel";
+import { RoundPanel } from "./round_panel";
 import { startSharePanel } from "./share_panel";
 import { showSidePanel } from "./side_panel";
 import { startStatusBar } from "./status_bar";
@@ -34,13 +37,21 @@ function openInNewTab(url: string): void {
 function startPanels(link: PageLink, arena: Arena, camera: CameraControls) {
   const experiments = new ExperimentPanel(link, arena.id, openInNewTab);
   if (arena.role !== "teacher") {
-    showSidePanel("Experiments", ["experiment-section"], false);
+    const hasMatch = arena.getMatch() !== undefined;
+    showSidePanel(
+      hasMatch ? "Match" : "Experiments",
+      ["experiment-section"],
+      hasMatch && arena.role === "student",
+    );
     return undefined;
   }
   const sectionIds = ["world-section", "share-section", "roster-section", "experiment-section"];
   showSidePanel("Controls", sectionIds, true);
   const api = new Api(link);
   startWorldPanel(arena);
+  if (arena.getMatch()) {
+    new RoundPanel(api, arena);
+  }
   startSharePanel(api, arena.id);
   experiments.addRecorder(arena);
   getElement("open-replay").hidden = false;
@@ -91,6 +102,20 @@ function addCodeToggle(arena: Arena): void {
   });
 }
 
+function addGripperButton(arena: Arena): void {
+  const button = getElement("gripper");
+  const isHolding = () =>
+    arena
+      .getScoreboard()
+      ?.players.some(
+        ({ participantId, heldBodyId }) => participantId === arena.participantId && heldBodyId,
+      );
+  button.hidden = false;
+  button.onclick = () => reportOutcome(arena.setGripper(!isHolding()));
+  addShortcutListener(({ key, repeat }) => key.toLowerCase() === "g" && !repeat && button.click());
+  arena.on("tick", () => (button.ariaPressed = String(isHolding())));
+}
+
 export async function openArenaPage(link: PageLink, arenaId: number): Promise<void> {
   const [arena, renderer] = await Promise.all([
     joinWithStoredIdentity(link, arenaId),
@@ -110,10 +135,18 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
     cameraControls.setGestureHandler(tools);
     startSteering(arena);
     addCodeToggle(arena);
+    if (arena.getMatch()?.gripperReach) {
+      addGripperButton(arena);
+    }
     getElement("return-rover").hidden = false;
     getElement("return-rover").onclick = () => reportOutcome(arena.returnRover());
   }
   const roster = startPanels(link, arena, cameraControls);
+  const matchDisplay = arena.getMatch() && new MatchDisplay(arena, renderer.camera, cameraControls);
+  const nameSource = roster ?? (matchDisplay && new ApprovedNames(arena));
+  if (link.followedId) {
+    cameraControls.followRover(link.followedId);
+  }
 
   const playback = new Playback();
   const addTick = () => playback.addTick(arena.tickInfo.tick, arena.getBodyTable());
@@ -129,9 +162,10 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
     requestAnimationFrame(drawFrame);
     const table = playback.sampleTable();
     cameraControls.update(table);
+    matchDisplay?.update(nameSource?.names);
     renderer.draw(arena, table, {
       participantId: arena.participantId,
-      names: roster?.names,
+      names: nameSource?.names,
       ...tools?.getHighlight(),
     });
   };

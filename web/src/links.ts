@@ -29,6 +29,8 @@ export interface PageLink extends Link {
   isAccount: boolean;
   replayTick?: number;
   name?: string;
+  /** The participant whose rover the camera follows. */
+  followedId?: number;
 }
 
 interface LinkParameters {
@@ -59,7 +61,8 @@ export function readPageLink(): PageLink | undefined {
   const replayTick = parameters.has("replay") ? Number(parameters.get("replay")) || 0 : undefined;
   // The gateway lets no other name replace that of a sign-in token.
   const name = (!linkId && tokenName) || parameters.get("name")?.replace(/^\s+$/, "");
-  return { ...link, url, role, isAccount: arenaId === undefined, replayTick, name };
+  const followedId = Number(parameters.get("follow")) || undefined;
+  return { ...link, followedId, url, role, isAccount: arenaId === undefined, replayTick, name };
 }
 
 export function canTeach(role: Role): boolean {

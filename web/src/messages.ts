@@ -31,6 +31,9 @@ const FAILURE_TEXTS: Record<FailureCode, string> = {
   participant_blocked: "The teacher has removed you from this arena.",
   not_paused: "Pause the world first.",
   too_frequent: "Wait a second before you do that again.",
+  wrong_phase: "You cannot do that at this point of the round.",
+  out_of_reach: "There is nothing to grip in front of your rover.",
+  not_in_scene: "This arena does not have that.",
 };
 
 /** The servers' messages about these fields of a request, which a user fills in through a form. */

@@ -1,11 +1,12 @@
 import { Api, loadReplay, readTokenClaims, type Replay, TICKS_PER_SECOND } from "tickarena";
 import { CameraControls } from "./camera_controls";
 import { copyLink } from "./clipboard";
-import { setAction } from "./controls";
+import { createButton, createRow, setAction, showRows } from "./controls";
 import { CreationKey } from "./creation_key";
 import { getElement, setText, showHeading, showNotice, showPage, showToast } from "./dom";
 import { ExperimentPanel } from "./experiment_panel";
 import { canTeach, copyShareLink, makeLink, type PageLink } from "./links";
+import { describeEvent, MatchDisplay } from "./match_display";
 import { MeasurementPanel } from "./measurement_panel";
 import { Renderer } from "./render/renderer";
 import { startLinkList } from "./share_panel";
@@ -14,6 +15,8 @@ import { Timeline } from "./timeline";
 
 /** The page handles input this often while a long jump is being computed. */
 const SEEK_TIMEOUT_MS = 50;
+/** The latest ones are listed. */
+const EVENT_COUNT_MAX = 1000;
 const EARLIER_TICK_COUNT = 5 * 60 * TICKS_PER_SECOND;
 
 /** Replays an experiment or an arena's history, with a timeline, plots and CSV export. */
@@ -57,8 +60,11 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
         ? showStatus(`All ${tickCount} hashes match`, "good")
         : showStatus("No ticks to replay yet", "warning"),
     )
+    .then(() => replay.getMatch() && showEvents(replay))
     .catch((error: Error) => showStatus(error.message, "bad"));
 
+  const matchDisplay =
+    replay.getMatch() && new MatchDisplay(replay, renderer.camera, cameraControls);
   let [table, tableTick] = [replay.getBodyTable(), replay.tick];
   const drawFrame = () => {
     requestAnimationFrame(drawFrame);
@@ -85,9 +91,25 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
       names: replay.participantNames,
       selectedBodyId: measurements.findShownBodyId(),
     });
+    matchDisplay?.update(replay.participantNames);
     measurements.showTick(replay.tick);
   };
   drawFrame();
+}
+
+/** Marks the events on the timeline, and lists them. */
+async function showEvents(replay: Replay): Promise<void> {
+  const events = (await replay.listEvents()).slice(-EVENT_COUNT_MAX);
+  const slider = getElement<HTMLInputElement>("timeline-slider");
+  getElement("event-ticks").append(...events.map(({ tick }) => new Option("", String(tick))));
+  getElement("event-section").hidden = false;
+  showRows("event-list", events, (event) => {
+    const button = createButton("Show", () => {
+      slider.value = String(event.tick);
+      slider.dispatchEvent(new Event("input"));
+    });
+    return createRow(describeEvent(event, replay.participantNames), `Tick ${event.tick}`, button);
+  });
 }
 
 function showStatus(text: string, level: "good" | "warning" | "bad"): void {

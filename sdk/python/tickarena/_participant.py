@@ -189,7 +189,21 @@ class Participant(WorldView, Generic[_Outcome]):
         """
         return self._send_command("set_motor", joint_id=joint_id, **fields)
 
+    def get_floor_colors(self) -> list[str | None]:
+        """Returns the `#rrggbb` below each floor sensor of the rover; None for the bare floor."""
+        return self._run_json_query("get_floor_colors") or []
+
+    def set_gripper(self, is_closed: bool, tick: int = 0) -> _Outcome:
+        """Holds the nearest body within the gripper's reach, or releases it."""
+        return self._send_command("set_gripper", is_closed=is_closed, tick=tick)
+
     # The commands below need the teacher role.
+
+    def start_round(self, tick: int = 0) -> _Outcome:
+        return self._send_command("start_round", tick=tick)
+
+    def end_round(self, tick: int = 0) -> _Outcome:
+        return self._send_command("end_round", tick=tick)
 
     def set_paused(self, is_paused: bool, tick: int = 0) -> _Outcome:
         return self._send_command("set_paused", is_paused=is_paused, tick=tick)

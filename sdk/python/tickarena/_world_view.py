@@ -1,10 +1,13 @@
 """The queries that a live client and a replay share."""
 
+import json
 import math
 from abc import ABC, abstractmethod
+from array import array
 from collections.abc import Callable, Iterator, Sequence
-from typing import TypeVar, get_args
+from typing import Any, TypeVar, cast, get_args
 
+from .match_types import JsonObject
 from .types import (
     ArenaProperties,
     Body,
@@ -94,6 +97,20 @@ class WorldView(ABC):
     ) -> RayHit | None:
         hit = self._run_query("cast_ray", *origin, angle, length, convert_body_id(ignored_body_id))
         return RayHit(int(hit[0]), hit[1]) if hit else None
+
+    def get_match(self) -> JsonObject | None:
+        """Returns None if the scene has no match, like the next two methods."""
+        return cast(JsonObject | None, self._run_json_query("get_match"))
+
+    def get_scoreboard(self) -> JsonObject | None:
+        return cast(JsonObject | None, self._run_json_query("get_scoreboard"))
+
+    def get_clock(self) -> JsonObject | None:
+        return cast(JsonObject | None, self._run_json_query("get_clock"))
+
+    def _run_json_query(self, name: str) -> Any:
+        text = array("d", self._run_query(name)).tobytes().decode(errors="replace")
+        return json.loads(text or "null")
 
     def _read_one_tick(self, read: Callable[[], QueryResult]) -> QueryResult:
         """Returns the result of a call of `read` in which all queries read the same tick."""

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any, Literal, TypeVar
 
 from ._http import parse_json, parse_link, request_change, retry_transfer, send_request
+from .match_types import JsonObject
 from .types import TickarenaError
 
 _Record = TypeVar("_Record")
@@ -140,8 +141,9 @@ class Api:
         role: Role,
         ttl_s: int | None = None,
         participant_limit: int | None = None,
+        team: str | None = None,
     ) -> ShareLink:
-        body = {"role": role, "ttl_s": ttl_s, "participant_limit": participant_limit}
+        body = {"role": role, "ttl_s": ttl_s, "participant_limit": participant_limit, "team": team}
         path = f"/v1/arenas/{arena_id}/links"
         link = self._request_json("POST", path, body)
         if "notice" in link:
@@ -164,6 +166,33 @@ class Api:
     def get_participant_names(self, arena_id: int) -> dict[int, str]:
         """Returns the latest name of everyone who ever joined, by participant id."""
         entries = self._list_all_items(f"/v1/arenas/{arena_id}/participants", "participants")
+        return {entry["id"]: entry["name"] for entry in entries}
+
+    def get_results(self, arena_id: int, tick: int | None = None) -> JsonObject:
+        """Returns the ranking of each round of the match, after `tick` or else the newest tick."""
+        query = "" if tick is None else f"?tick={tick}"
+        return self._request_json("GET", f"/v1/arenas/{arena_id}/results{query}")
+
+    def export_results(self, arena_id: int) -> str:
+        """Returns the newest results as CSV."""
+        return send_request(self._link, "GET", f"/v1/arenas/{arena_id}/results?csv=true").decode()
+
+    def adjust_score(self, arena_id: int, amount: int, **fields: int | str) -> None:
+        """`fields` has `participant_id` or `team`, and optionally `counter` and `round`."""
+        body = {"action": "adjust_score", "amount": amount, **fields}
+        self._request_json("POST", f"/v1/arenas/{arena_id}/actions", body)
+
+    def set_team(self, arena_id: int, participant_id: int, team: str) -> None:
+        body = {"action": "set_team", "participant_id": participant_id, "team": team}
+        self._request_json("POST", f"/v1/arenas/{arena_id}/actions", body)
+
+    def approve_names(self, arena_id: int, names: dict[int, str]) -> None:
+        """Sets the names that the audience sees, by participant id. An empty name withdraws one."""
+        body = {"names": [{"id": key, "name": name} for key, name in names.items()]}
+        request_change(self._link, "POST", f"/v1/arenas/{arena_id}/names", body)
+
+    def get_approved_names(self, arena_id: int) -> dict[int, str]:
+        entries = self._request_json("GET", f"/v1/arenas/{arena_id}/names")["names"]
         return {entry["id"]: entry["name"] for entry in entries}
 
     def remove_student(self, arena_id: int, participant_id: int) -> None:

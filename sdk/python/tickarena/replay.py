@@ -12,6 +12,7 @@ from ._core import Core
 from ._http import parse_link, retry_transfer, send_request
 from ._world_view import WorldView, convert_body_id
 from .api import Api, ArenaDetails, Experiment, get_source_path
+from .match_types import JsonObject
 from .types import Measurement, TickarenaError
 
 _VERIFICATION_TIMEOUT_S = 5
@@ -96,6 +97,11 @@ class Replay(WorldView):
     def verify(self) -> None:
         """Re-runs every tick."""
         self._move_cursor(_VERIFICATION_CURSOR, self.last_tick)
+
+    def list_events(self) -> list[JsonObject]:
+        """Re-runs every tick, and returns the first 100,000 events of the match, with ticks."""
+        self.verify()
+        return list(self._run_json_query("get_match_events"))
 
     def measure(
         self,

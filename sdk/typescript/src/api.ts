@@ -6,6 +6,7 @@ import {
   retryTransfer,
   sendRequest,
 } from "./http.js";
+import type { MatchResults, ScoreCorrection } from "./match_types.js";
 import { type ErrorCode, type Permissions, type Role, TickarenaError } from "./types.js";
 
 /** The servers take a file only as fast as they replay it, for at most this long. */
@@ -86,6 +87,7 @@ export interface Experiment {
 
 /** A link that was created earlier. The servers do not store its token. */
 export interface LinkRecord {
+  team: string | null;
   id: number;
   role: Role;
   /** Seconds since 1970. */
@@ -251,9 +253,14 @@ export class Api {
   createLink(
     arenaId: number,
     role: Exclude<Role, "admin">,
-    options: { ttlSeconds?: number; participantLimit?: number } = {},
+    options: { ttlSeconds?: number; participantLimit?: number; team?: string } = {},
   ): Promise<ShareLink> {
-    const body = { role, ttl_s: options.ttlSeconds, participant_limit: options.participantLimit };
+    const body = {
+      role,
+      ttl_s: options.ttlSeconds,
+      participant_limit: options.participantLimit,
+      team: options.team,
+    };
     return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/links`, body);
   }
 
@@ -277,6 +284,47 @@ export class Api {
       "participants",
     );
     return new Map(entries.map(({ id, name }) => [id, name]));
+  }
+
+  /** The ranking of each round of the arena's match, after `tick` or else the newest tick. */
+  getResults(arenaId: number, tick?: number): Promise<MatchResults> {
+    const query = tick === undefined ? "" : `?tick=${tick}`;
+    return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}/results${query}`);
+  }
+
+  /** The newest results as CSV. */
+  async exportResults(arenaId: number): Promise<string> {
+    const path = `/v1/arenas/${arenaId}/results?csv=true`;
+    return new TextDecoder().decode(await sendRequest(this.endpoint, "GET", path));
+  }
+
+  adjustScore(
+    arenaId: number,
+    { participantId, ...fields }: ScoreCorrection,
+  ): Promise<{ tick: number }> {
+    const body = { action: "adjust_score", participant_id: participantId, ...fields };
+    return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/actions`, body);
+  }
+
+  /** Moves a participant to another team, in the lobby. */
+  setTeam(arenaId: number, participantId: number, team: string): Promise<{ tick: number }> {
+    const body = { action: "set_team", participant_id: participantId, team };
+    return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/actions`, body);
+  }
+
+  /** Sets the names that the audience sees, by participant id. An empty name withdraws one. */
+  approveNames(arenaId: number, names: ReadonlyMap<number, string>): Promise<void> {
+    const body = { names: [...names].map(([id, name]) => ({ id, name })) };
+    return requestChange(this.endpoint, "POST", `/v1/arenas/${arenaId}/names`, body);
+  }
+
+  async getApprovedNames(arenaId: number): Promise<Map<number, string>> {
+    const { names } = await requestJson<{ names: { id: number; name: string }[] }>(
+      this.endpoint,
+      "GET",
+      `/v1/arenas/${arenaId}/names`,
+    );
+    return new Map(names.map(({ id, name }) => [id, name]));
   }
 
   getRoster(arenaId: number): Promise<Roster> {

@@ -299,7 +299,21 @@ export class Arena extends WorldView {
     return this.sendCommand("set_motor", options, { jointId });
   }
 
+  /** Holds the nearest body within the gripper's reach, whose id the outcome has, or releases it. */
+  setGripper(isClosed: boolean, options?: types.CommandOptions) {
+    return this.sendCommand("set_gripper", options || {}, { isClosed });
+  }
+
   // The commands below need the teacher role.
+
+  /** Restores the scene, as resetWorld() does, and starts the countdown of the match's next round. */
+  startRound(options?: types.CommandOptions) {
+    return this.sendCommand("start_round", options || {});
+  }
+
+  endRound(options?: types.CommandOptions) {
+    return this.sendCommand("end_round", options || {});
+  }
 
   setPaused(isPaused: boolean, options?: types.CommandOptions) {
     return this.sendCommand("set_paused", options || {}, { isPaused });

@@ -1,6 +1,7 @@
 import { scheduleTask } from "#platform";
 import type { Experiment } from "./api.js";
 import { MEASUREMENT_FIELDS } from "./csv.js";
+import type { MatchEvent } from "./match_types.js";
 import { TickarenaError } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
 import { convertBodyId, WorldView } from "./world_view.js";
@@ -123,6 +124,12 @@ export class Replay extends WorldView {
   /** Re-runs every tick. */
   verify(onProgress?: (tick: number) => void): Promise<void> {
     return this.moveCursor(Cursor.verification, this.lastTick, onProgress);
+  }
+
+  /** Re-runs every tick, and returns the first 100,000 events of the match, each with its tick. */
+  async listEvents(): Promise<MatchEvent[]> {
+    await this.verify();
+    return this.runJsonQuery("get_match_events") as MatchEvent[];
   }
 
   /** Returns one row for each of `bodyIds` and each selected tick at which that body exists. */

@@ -242,7 +242,10 @@ export type FailureCode =
   | "out_of_bounds"
   | "participant_blocked"
   | "not_paused"
-  | "too_frequent";
+  | "too_frequent"
+  | "wrong_phase"
+  | "out_of_reach"
+  | "not_in_scene";
 
 export type CommandOutcome =
   /** Saved and carried out at `tick`. `id` is the created or claimed body or joint, or 0. */

@@ -1,3 +1,5 @@
+import { parseJson } from "./http.js";
+import type { MatchClock, MatchDefinition, Scoreboard } from "./match_types.js";
 import {
   type ArenaProperties,
   type Body,
@@ -57,6 +59,9 @@ function readBody(row: Float64Array): Body {
 
 /** Read access to the bodies and joints of the newest tick. Results are copies. */
 export abstract class WorldView {
+  private matchRevision = NaN;
+  private readonly matchResults = new Map<string, unknown>();
+
   /** Runs a query of src/client/binding/view_queries.hpp. */
   protected abstract runQuery(name: string, ...values: number[]): Float64Array;
 
@@ -103,9 +108,37 @@ export abstract class WorldView {
     }));
   }
 
+  /** Undefined if the scene has no match, like the next two. Do not modify the result. */
+  getMatch(): MatchDefinition | undefined {
+    return this.runCachedQuery("get_match") as MatchDefinition | undefined;
+  }
+
+  /** Returns the same object until the scoreboard changes. Do not modify it. */
+  getScoreboard(): Scoreboard | undefined {
+    return this.runCachedQuery("get_scoreboard") as Scoreboard | undefined;
+  }
+
+  getClock(): MatchClock | undefined {
+    return this.runJsonQuery("get_clock") as MatchClock | undefined;
+  }
+
+  /** The `#rrggbb` below each floor sensor of the participant's rover; null for the bare floor. */
+  getFloorColors(): (string | null)[] {
+    return (this.runJsonQuery("get_floor_colors") ?? []) as (string | null)[];
+  }
+
   /** The results that the methods above need, by query, for a copy of the view in another thread. */
   copyQueries(): Record<string, Float64Array> {
-    const names = ["get_properties", "get_bodies", "get_joints"];
+    const names = [
+      "get_properties",
+      "get_bodies",
+      "get_joints",
+      "get_match_revision",
+      "get_match",
+      "get_scoreboard",
+      "get_clock",
+      "get_floor_colors",
+    ];
     const queries = Object.fromEntries(names.map((name) => [name, this.runQuery(name)]));
     const table = queries.get_bodies;
     const copyBody = (id: number) => (queries[`get_body ${id}`] = this.runQuery("get_body", id));
@@ -131,5 +164,22 @@ export abstract class WorldView {
     const ignoredId = convertBodyId(ignoredBodyId);
     const hit = this.runQuery("cast_ray", origin.x, origin.y, angle, length, ignoredId);
     return hit.length > 0 ? { bodyId: hit[0], distance: hit[1] } : undefined;
+  }
+
+  protected runJsonQuery(name: string): unknown {
+    const { buffer, length } = this.runQuery(name);
+    return length > 0 ? parseJson(new Uint8Array(buffer)) : undefined;
+  }
+
+  private runCachedQuery(name: string): unknown {
+    const [revision] = this.runQuery("get_match_revision");
+    if (revision !== this.matchRevision) {
+      this.matchRevision = revision;
+      this.matchResults.clear();
+    }
+    if (!this.matchResults.has(name)) {
+      this.matchResults.set(name, this.runJsonQuery(name));
+    }
+    return this.matchResults.get(name);
   }
 }

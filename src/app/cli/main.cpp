@@ -16,6 +16,7 @@
 #include "app/cli/key_commands.hpp"
 #include "app/cli/log_commands.hpp"
 #include "app/cli/log_export_command.hpp"
+#include "app/cli/match_commands.hpp"
 #include "app/cli/migrate_command.hpp"
 #include "app/cli/node_command.hpp"
 #include "app/cli/reload_command.hpp"
@@ -68,6 +69,7 @@ class CommandLine {
     add_status_command();
     add_drain_commands();
     add_arena_commands();
+    add_match_commands();
     add_experiment_commands();
     add_token_command();
     add_key_commands();
@@ -362,6 +364,62 @@ class CommandLine {
     revoke_account.add_option("subject", revoked_value_, "A teacher account, for example")
         ->required();
     revoke_account.add_flag("--by-token", revokes_token_, "The argument is a token, not a subject");
+  }
+
+  /// Adds an option whose value becomes the field `pointer` of `request_body_`.
+  template <typename Value>
+  CLI::Option* add_field_option(CLI::App& command, const char* name, const char* pointer,
+                                const char* help) {
+    return command.add_option_function<Value>(
+        name,
+        [this, pointer](const Value& value) { request_body_[Json::json_pointer(pointer)] = value; },
+        help);
+  }
+
+  void add_match_commands() {
+    CLI::App& match = *app_.add_subcommand("match", "Run the rounds of an arena that has a match");
+    match.require_subcommand(1);
+    const auto add_request = [&](const char* name, const char* summary, const char* path,
+                                 const Json& fields) -> CLI::App& {
+      return add_arena_command(match, name, summary, [=, this](ApiClient& client) {
+        request_body_.update(fields);
+        return post_match_request(client, arena_id_, path, request_body_, prints_json_);
+      });
+    };
+    add_request("start", "Restore the scene and start a round", "actions",
+                {{"action", "start_round"}});
+    add_request("end", "End the running round", "actions", {{"action", "end_round"}});
+    CLI::App& adjust =
+        add_request("adjust", "Correct a score", "actions", {{"action", "adjust_score"}});
+    add_field_option<uint32_t>(adjust, "--participant", "/participant_id", "From `arena roster`");
+    add_field_option<std::string>(adjust, "--team", "/team", "Instead of --participant");
+    add_field_option<std::string>(adjust, "--counter", "/counter", "Default: the first");
+    add_field_option<uint32_t>(adjust, "--round", "/round", "Default: the latest");
+    adjust
+        .add_option_function<uint32_t>(
+            "--subtract", [this](uint32_t amount) { request_body_["amount"] = -int64_t{amount}; },
+            "Points")
+        ->excludes(add_field_option<uint32_t>(adjust, "--add", "/amount", "Points"));
+    CLI::App& link = add_request("link", "Print a team's student link", "links",
+                                 {{"role", "student"}, {"participant_limit", 1000}});
+    CLI::App& team = add_request("set-team", "Move a student to another team, in the lobby",
+                                 "actions", {{"action", "set_team"}});
+    add_field_option<uint32_t>(team, "participant_id", "/participant_id", "From `arena roster`")
+        ->required();
+    for (CLI::App* command : {&link, &team}) {
+      add_field_option<std::string>(*command, "team", "/team", "As in the scene")->required();
+    }
+    CLI::App& approve =
+        add_request("approve-name", "Show a name to spectators", "names", Json::object());
+    add_field_option<uint32_t>(approve, "participant_id", "/names/0/id", "From `arena roster`")
+        ->required();
+    add_field_option<std::string>(approve, "name", "/names/0/name", "Empty withdraws it")
+        ->required();
+    add_arena_command(
+        match, "results", "Print the ranking of each round",
+        [this](auto& client) { return show_results(client, arena_id_, prints_csv_, prints_json_); })
+        .add_flag("--csv", prints_csv_, "Print CSV")
+        ->excludes("--json");
   }
 
   void add_token_command() {
@@ -690,6 +748,8 @@ class CommandLine {
   CLI::App app_{"Shared physics arenas on a replicated, deterministic simulation.", "tickarena"};
   Action action_;
   bool prints_json_ = false;
+  bool prints_csv_ = false;
+  Json request_body_ = Json::object();
   ConnectionOptions connection_;
   LocalClusterOptions up_{.data_directory = kDefaultDataDirectory, .port = 8080};
   std::string config_file_;

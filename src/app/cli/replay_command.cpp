@@ -6,6 +6,7 @@
 #include "app/cli/admin_commands.hpp"
 #include "app/cli/experiment_commands.hpp"
 #include "app/cli/json_api.hpp"
+#include "app/cli/match_commands.hpp"
 #include "app/cli/progress_line.hpp"
 #include "app/cli/table.hpp"
 #include "base/text_file.hpp"
@@ -34,7 +35,8 @@ Result<void> read_range(const ExperimentSource& source, const HistoryConsumer& c
 
 Result<void> verify_experiment(const ExperimentSource& source, bool prints_json) {
   const pb::ExperimentHeader& header = source.get_header();
-  Replayer replayer;
+  ResultCollector collector;
+  Replayer replayer([&](const world::World& world) { collector.observe_tick(world); });
   uint64_t command_count = 0;
   TICKARENA_RETURN_IF_ERROR(read_range(source, [&](const pb::HistoryPage& page) {
     for (const pb::LoggedTick& tick : page.ticks()) {
@@ -48,6 +50,7 @@ Result<void> verify_experiment(const ExperimentSource& source, bool prints_json)
   }
   const uint64_t tick_count = replayer.get_tick().value + 1 - header.first_tick();
   const std::string state_hash = fmt::format("{:016x}", replayer.find_world()->get_hash());
+  const Json results = collector.format_results(*replayer.find_world());
   if (prints_json) {
     fmt::print("{}\n", Json{{"name", header.name()},
                             {"engine_version", header.engine_version()},
@@ -56,7 +59,8 @@ Result<void> verify_experiment(const ExperimentSource& source, bool prints_json)
                             {"tick_count", tick_count},
                             {"command_count", command_count},
                             {"matched_hash_count", replayer.get_matched_hash_count()},
-                            {"state_hash", state_hash}}
+                            {"state_hash", state_hash},
+                            {"results", results}}
                            .dump());
   } else {
     fmt::print(
@@ -64,6 +68,9 @@ Result<void> verify_experiment(const ExperimentSource& source, bool prints_json)
         "Final state hash: {}\n",
         header.first_tick(), header.last_tick(), command_count, replayer.get_matched_hash_count(),
         state_hash);
+    if (!results.is_null()) {
+      print_results(results);
+    }
   }
   return {};
 }

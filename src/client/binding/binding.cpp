@@ -154,3 +154,29 @@ size_t tickarena_cast_ray(TickarenaHandle* handle, double x, double y, double an
                    output);
   });
 }
+
+size_t tickarena_get_match_revision(TickarenaHandle* handle) {
+  const auto revision = static_cast<double>(handle->get_match_queries().get_revision());
+  return handle->output_numbers([&](Numbers& output) { output = {revision}; });
+}
+
+size_t tickarena_get_match(TickarenaHandle* handle) {
+  return handle->output_json(handle->get_match_queries().get_definition());
+}
+
+size_t tickarena_get_scoreboard(TickarenaHandle* handle) {
+  return handle->output_json(handle->get_match_queries().get_scoreboard());
+}
+
+size_t tickarena_get_clock(TickarenaHandle* handle) {
+  return handle->output_json(handle->get_match_queries().format_clock());
+}
+
+size_t tickarena_get_floor_colors(TickarenaHandle* handle) {
+  std::optional<view::Pose> pose = handle->find_sensed_pose();
+  if (const view::View* view = handle->find_view(); !pose && view != nullptr) {
+    const BodyId rover_id = handle->find_rover(*view);
+    pose = rover_id != BodyId{} ? view->find_pose(rover_id) : std::nullopt;
+  }
+  return pose ? handle->output_json(handle->get_match_queries().format_floor_colors(*pose)) : 0;
+}

@@ -82,3 +82,11 @@ TICKARENA_EXPORT size_t tickarena_get_body(TickarenaHandle* handle, double body_
 TICKARENA_EXPORT size_t tickarena_get_joints(TickarenaHandle* handle);
 TICKARENA_EXPORT size_t tickarena_cast_ray(TickarenaHandle* handle, double x, double y,
                                            double angle, double length, double ignored_body_id);
+
+/// One number, which changes whenever the result of one of the next two functions does.
+TICKARENA_EXPORT size_t tickarena_get_match_revision(TickarenaHandle* handle);
+// Each outputs the JSON of match_queries.hpp, or nothing if the arena has no match.
+TICKARENA_EXPORT size_t tickarena_get_match(TickarenaHandle* handle);
+TICKARENA_EXPORT size_t tickarena_get_scoreboard(TickarenaHandle* handle);
+TICKARENA_EXPORT size_t tickarena_get_clock(TickarenaHandle* handle);
+TICKARENA_EXPORT size_t tickarena_get_floor_colors(TickarenaHandle* handle);

@@ -28,6 +28,11 @@ class BoundClient final : public Handle, private client::ArenaObserver {
 
   const view::View* find_view() override { return get_view_session().get_view(); }
   BodyId find_rover(const view::View& view) override;
+  std::optional<view::Pose> find_sensed_pose() override {
+    const protocol::RoverState* state = get_view_session().find_reading();
+    return state != nullptr ? std::optional(view::Pose{state->x, state->y, state->angle})
+                            : std::nullopt;
+  }
 
  private:
   class EventSocket final : public client::Socket {

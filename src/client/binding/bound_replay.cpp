@@ -76,6 +76,22 @@ void BoundReplay::step_world(world::World& world) {
   if (state_hashes_.at(tick.value - first_tick_.value - 1) != world.get_hash()) {
     differing_tick_ = std::min(tick, differing_tick_.value_or(tick));
   }
+  if (const auto reference = world.find_match();
+      reference && match_events_.size() < kEventCountMax) {
+    for (const match::Event& event : reference->state.tick_events) {
+      match_events_.try_emplace(event.number, tick, event);
+    }
+  }
+}
+
+Bytes BoundReplay::format_match_events() const {
+  std::vector<std::string> events;
+  events.reserve(match_events_.size());
+  for (const auto& [number, entry] : match_events_) {
+    events.push_back(
+        match::format_event(get_world(0).find_match()->definition, entry.second, entry.first));
+  }
+  return fmt::format("[{}]", fmt::join(events, ","));
 }
 
 bool BoundReplay::is_keyframe_tick(Tick tick) const {

@@ -33,11 +33,17 @@ class BoundReplay final : public Handle {
   [[nodiscard]] const world::World& get_world(size_t cursor) const { return cursors_.at(cursor); }
   [[nodiscard]] std::optional<Tick> get_differing_tick() const { return differing_tick_; }
 
+  /// Returns, as a JSON array, the match's events in the ticks that any cursor has run.
+  [[nodiscard]] Bytes format_match_events() const;
+
   const view::View* find_view() override;
 
  private:
   /// At this count every other keyframe is dropped, which bounds memory for any length.
   static constexpr size_t kKeyframeCountMax = 48;
+
+  /// Later events are omitted.
+  static constexpr size_t kEventCountMax = 100'000;
 
   void step_world(world::World& world);
   [[nodiscard]] bool is_keyframe_tick(Tick tick) const;
@@ -53,6 +59,8 @@ class BoundReplay final : public Handle {
   std::vector<world::World> cursors_;
   std::optional<Tick> differing_tick_;
   std::optional<view::View> view_;
+  /// By number.
+  std::map<uint32_t, std::pair<Tick, match::Event>> match_events_;
 };
 
 }  // namespace tickarena::binding

@@ -292,6 +292,15 @@ world::Command read_command(std::string_view name, FieldReader& reader) {
   if (name == "set_motor") {
     return read_motor(reader);
   }
+  if (name == "set_gripper") {
+    return world::SetGripperCommand{read_field("is_closed", true)};
+  }
+  if (name == "start_round") {
+    return world::StartRoundCommand{};
+  }
+  if (name == "end_round") {
+    return world::EndRoundCommand{};
+  }
   if (name == "set_paused") {
     return world::SetPausedCommand{read_field("is_paused", true)};
   }

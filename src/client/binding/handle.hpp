@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/binding/match_queries.hpp"
 #include "client/binding/view_queries.hpp"
 
 namespace tickarena::binding {
@@ -13,12 +14,26 @@ class Handle {
   /// Returns the id of the participant's rover in `view`, or 0.
   [[nodiscard]] virtual BodyId find_rover(const view::View& /*view*/) { return {}; }
 
+  /// Returns the exact pose of the participant's rover, if its sensors provide one.
+  [[nodiscard]] virtual std::optional<view::Pose> find_sensed_pose() { return std::nullopt; }
+
+  [[nodiscard]] MatchQueries& get_match_queries() {
+    match_queries_.update_match(find_view());
+    return match_queries_;
+  }
+
   // Each of these replaces get_output() and returns its size in bytes.
 
   size_t output_text(Bytes text) {
     text_ = std::move(text);
     output_ = text_.data();
     return text_.size();
+  }
+
+  /// Pads with spaces to whole doubles, so that a host can treat it like the other queries.
+  size_t output_json(Bytes text) {
+    text.append(-text.size() % sizeof(double), ' ');
+    return output_text(std::move(text));
   }
 
   /// Outputs the name of the code, a line feed and the message.
@@ -45,6 +60,7 @@ class Handle {
   [[nodiscard]] const void* get_output() const { return output_; }
 
  private:
+  MatchQueries match_queries_;
   Bytes text_;
   Numbers numbers_;
   const void* output_ = nullptr;

@@ -78,6 +78,10 @@ size_t tickarena_get_scene_bodies(TickarenaHandle* replay, uint32_t cursor) {
   });
 }
 
+size_t tickarena_get_match_events(TickarenaHandle* replay) {
+  return replay->output_json(get_replay(replay).format_match_events());
+}
+
 size_t tickarena_format_csv_header(TickarenaHandle* handle) {
   return handle->output_text(world::format_csv_header());
 }

@@ -33,6 +33,9 @@ TICKARENA_EXPORT size_t tickarena_get_body_name(TickarenaHandle* replay, uint32_
 /// Outputs the first id and the count of World::find_scene_bodies() at `cursor`, or nothing.
 TICKARENA_EXPORT size_t tickarena_get_scene_bodies(TickarenaHandle* replay, uint32_t cursor);
 
+/// Outputs BoundReplay::format_match_events().
+TICKARENA_EXPORT size_t tickarena_get_match_events(TickarenaHandle* replay);
+
 /// Each outputs one line, and needs no page. `values` holds the `size` bytes of a measurement.
 TICKARENA_EXPORT size_t tickarena_format_csv_header(TickarenaHandle* handle);
 TICKARENA_EXPORT size_t tickarena_format_csv_row(TickarenaHandle* handle, const char* values,

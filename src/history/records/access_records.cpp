@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <optional>
 #include <set>
 #include <utility>
 
+#include "base/hash.hpp"
 #include "base/time.hpp"
 #include "history/records/history_chunk.hpp"
 #include "simulation/formats/command.hpp"
@@ -24,6 +26,8 @@ constexpr uint64_t kActionRetentionTickCount = 6 * kTicksPerSecond;
 constexpr int kTickRemovalCountMax = 4'096;
 /// A further action for the same tick is refused with kOverloaded.
 constexpr int kTickActionCountMax = 16;
+/// Beyond this, withdrawn names are forgotten, and then further names are refused.
+constexpr size_t kApprovedNameCountMax = 2'000;
 
 const pb::ShareLink* find_link(const pb::ArenaRecord& arena, uint64_t link_id) {
   const auto& links = arena.access().links();
@@ -282,6 +286,49 @@ Result<void> apply_settings(pb::ArenaRecord& arena, const pb::AccessChange& chan
   return {};
 }
 
+Result<void> approve_names(pb::ArenaRecord& arena, const pb::AccessChange& change) {
+  std::map<uint32_t, pb::ApprovedName> entries;
+  for (const pb::ApprovedName& entry : arena.access().approved_names().entries()) {
+    entries[entry.participant_id()] = entry;
+  }
+  for (const pb::ApprovedName& requested : change.approved_names().entries()) {
+    const uint32_t id = requested.participant_id();
+    if (id == 0 || std::cmp_greater(id, arena.participants_size())) {
+      return make_error(ErrorCode::kNotFound, "arena_id={} has no participant_id={}",
+                        arena.arena_id(), id);
+    }
+    // As in apply_settings(), a repeated copy cannot undo a concurrent change.
+    if (pb::ApprovedName& entry = entries[id]; !is_concurrent(change, entry.revision())) {
+      entry = requested;
+      entry.set_revision(get_revision(arena));
+    }
+  }
+  if (entries.size() > kApprovedNameCountMax) {
+    std::erase_if(entries, [](const auto& entry) { return entry.second.name().empty(); });
+  }
+  if (entries.size() > kApprovedNameCountMax) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "arena_id={} would have more than {} approved names", arena.arena_id(),
+                      kApprovedNameCountMax);
+  }
+  pb::ApprovedNames& names = *arena.mutable_access()->mutable_approved_names();
+  names.Clear();
+  for (const auto& [id, entry] : entries) {
+    names.set_hash(hash_bytes(entry.name(), names.hash() + id));
+    *names.add_entries() = entry;
+  }
+  if (arena.is_suspended()) {
+    return {};
+  }
+  const Tick tick = get_committed_tick(arena).next();
+  const Bytes announcement = world::encode_command(world::AnnounceNamesCommand{});
+  if (std::ranges::count(get_scheduled_tick(arena, tick.value).commands(), announcement,
+                         &pb::LoggedCommand::data) == 0) {
+    schedule_command(arena, tick, announcement);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
@@ -299,6 +346,8 @@ Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
     *result.mutable_action() = *action;
   } else if (change.has_keeps_running()) {
     TICKARENA_RETURN_IF_ERROR(apply_settings(arena, change, entry_version));
+  } else if (change.has_approved_names()) {
+    TICKARENA_RETURN_IF_ERROR(approve_names(arena, change));
   } else if (change.has_cleared_students()) {
     clear_students(arena, change, entry_version);
   } else if (change.has_link_revocation()) {
@@ -349,6 +398,16 @@ Result<void> count_link_participant(pb::ArenaRecord& arena, uint64_t link_id,
   }
   link->set_participant_count(link->participant_count() + 1);
   return {};
+}
+
+std::string apply_link_team(const pb::ArenaRecord& arena, uint64_t link_id,
+                            const std::string& payload) {
+  const bool is_claim = payload.size() == 1 && payload[0] == world::ClaimRoverCommand::kType;
+  const pb::ShareLink* link = is_claim ? find_link(arena, link_id) : nullptr;
+  if (link == nullptr || link->team() == 0) {
+    return payload;
+  }
+  return world::encode_command(world::ClaimTeamRoverCommand{static_cast<uint8_t>(link->team())});
 }
 
 pb::ArenaRevocations describe_revocations(const pb::ArenaRecord& arena) {

@@ -33,4 +33,9 @@ Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
 
 [[nodiscard]] pb::ArenaRevocations describe_revocations(const pb::ArenaRecord& arena);
 
+/// Returns the command to log for `payload`: a claim of a rover gains the team of the sender's
+/// link.
+[[nodiscard]] std::string apply_link_team(const pb::ArenaRecord& arena, uint64_t link_id,
+                                          const std::string& payload);
+
 }  // namespace tickarena

@@ -150,14 +150,15 @@ std::optional<ViewedMatch> decode_sections(const std::function<ByteView(uint8_t)
   };
   ViewedMatch match;
   auto& [definition, scoreboard] = match;
-  read_section(kDefinitionSectionId, definition);
+  ByteReader definition_reader(get_section(kDefinitionSectionId));
+  definition = read_definition(definition_reader);
   read_section(kStatusSectionId, scoreboard.status);
   read_section(kTeamSectionId, scoreboard.team_counters);
   read_list(scoreboard.recent_events, kFirstEventSectionId, kRecentEventCountMax);
   read_list(scoreboard.players, kFirstPlayerSectionId, kPlayerSectionCount);
   std::ranges::sort(scoreboard.recent_events, {}, &Event::number);
   std::ranges::sort(scoreboard.players, {}, &Player::id);
-  if (!is_complete || !is_valid_definition(definition) ||
+  if (!is_complete || !definition_reader.is_complete() ||
       !is_valid_scoreboard(scoreboard, definition)) {
     return std::nullopt;
   }

@@ -19,11 +19,15 @@ const QUERY_METHODS: (keyof Arena)[] = [
   "castRay",
   "getBodies",
   "getBody",
+  "getClock",
+  "getFloorColors",
   "getJointAngle",
   "getJoints",
+  "getMatch",
   "getProperties",
   "getReading",
   "getRover",
+  "getScoreboard",
   "measureRange",
   "on",
   "waitForReading",
@@ -113,7 +117,7 @@ function printLine(editor: EditorView, { level, text, lineNumber }: OutputLine):
 /** Edits and runs a program. */
 export async function startCodePanel(arena: Arena): Promise<void> {
   await preloadSandbox();
-  const examples = getExamples(arena.role === "teacher");
+  const examples = getExamples(arena.role === "teacher", arena.getMatch()?.starterProgram);
   const stopButton = getElement<HTMLButtonElement>("stop-program");
   let run: ProgramRun | undefined;
   const runProgram = () => {

@@ -13,6 +13,7 @@ export class Camera {
   scale = 20;
   /** The height of controls that cover the bottom of the viewport. */
   bottomInsetPx = 0;
+  topInsetPx = 0;
 
   constructor(private readonly viewport: HTMLElement) {}
 
@@ -56,10 +57,11 @@ export class Camera {
     this.setScale(
       Math.min(
         (this.width - 2 * FIT_MARGIN_PX) / (max.x - min.x + 2 * FIT_MARGIN_M),
-        (this.height - this.bottomInsetPx - 2 * FIT_MARGIN_PX) / (max.y - min.y + 2 * FIT_MARGIN_M),
+        (this.height - this.bottomInsetPx - this.topInsetPx - 2 * FIT_MARGIN_PX) /
+          (max.y - min.y + 2 * FIT_MARGIN_M),
       ),
     );
-    this.pan(0, -this.bottomInsetPx / 2);
+    this.pan(0, (this.topInsetPx - this.bottomInsetPx) / 2);
   }
 
   private setScale(scale: number): void {

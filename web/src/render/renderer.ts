@@ -12,6 +12,7 @@ import {
   BODY_KINDS,
   BodyColumn,
   type Joint,
+  type Scoreboard,
   SHAPES,
   type Vector,
   type WorldView,
@@ -83,6 +84,10 @@ export class Renderer {
   private drawnTable: Float64Array = new Float64Array();
   private drawnState = "";
   private drawnNames: Highlight["names"];
+  private scoreboard?: Scoreboard;
+  /** By participant id. */
+  private readonly teamColors = new Map<number, number>();
+  private taggedIds = new Set<number>();
 
   private constructor(
     private readonly pixi: PixiRenderer,
@@ -117,6 +122,7 @@ export class Renderer {
   /** Does nothing if the picture would be the same, so a resting arena costs no battery. */
   draw(view: WorldView, table: Float64Array, highlight: Highlight): void {
     const { width, height, center, scale } = this.camera;
+    this.updateMatchColors(view.getScoreboard());
     const joints = view.getJoints();
     const jointKey = [joints.length, joints.at(-1)?.id];
     const state = JSON.stringify([width, height, center, scale, highlight, jointKey]);
@@ -149,6 +155,21 @@ export class Renderer {
     this.pixi.render(this.stage);
   }
 
+  private updateMatchColors(scoreboard?: Scoreboard): void {
+    if (scoreboard === this.scoreboard) {
+      return;
+    }
+    [this.scoreboard, this.drawnState] = [scoreboard, ""];
+    this.taggedIds = new Set(scoreboard?.taggedBodies.map(({ id }) => id));
+    this.teamColors.clear();
+    for (const { participantId, isInherited, team } of scoreboard?.players ?? []) {
+      const color = scoreboard?.teams.find(({ name }) => name === team)?.color;
+      if (color && !isInherited) {
+        this.teamColors.set(participantId, parseInt(color.slice(1), 16));
+      }
+    }
+  }
+
   private drawBodies(view: WorldView, table: Float64Array): void {
     const wallIds: number[] = [];
     for (let offset = 0; offset < table.length; offset += BODY_COLUMN_COUNT) {
@@ -157,7 +178,12 @@ export class Renderer {
       const shape = SHAPES[table[offset + BodyColumn.shape]];
       const width = 2 * table[offset + BodyColumn.halfWidth];
       const height = 2 * table[offset + BodyColumn.halfHeight];
-      const color = getBodyColor(id, table[offset + BodyColumn.ownerId], shape === "circle");
+      const ownerId = table[offset + BodyColumn.ownerId];
+      // The ball of a match must not look like a team's.
+      const color =
+        shape === "circle" && this.taggedIds.has(id)
+          ? COLORS.highlight
+          : (this.teamColors.get(ownerId) ?? getBodyColor(id, ownerId, shape === "circle"));
       const pose = readPose(table, offset);
       if (kind === "static") {
         wallIds.push(id);
@@ -181,7 +207,7 @@ export class Renderer {
       // Ids are never reused, so this changes whenever the set of walls does.
       const key = `${wallIds.length}:${wallIds.reduce((sum, id) => sum + id, 0)}`;
       const getWalls = () => wallIds.flatMap((id) => view.getBody(id) ?? []);
-      this.scenery.getItem(key, () => drawScenery(properties, getWalls()));
+      this.scenery.getItem(key, () => drawScenery(properties, getWalls(), view.getMatch()?.zones));
     }
   }
 
@@ -216,7 +242,7 @@ export class Renderer {
       if (!isOwn && rovers.size > LABEL_COUNT_MAX) {
         continue;
       }
-      const color = getParticipantColor(ownerId);
+      const color = this.teamColors.get(ownerId) ?? getParticipantColor(ownerId);
       const { x, y } = this.camera.toScreen(pose);
       const text = isOwn ? "You" : names?.get(ownerId) || String(ownerId);
       const style = {
@@ -227,7 +253,7 @@ export class Renderer {
         fontWeight: "600" as const,
       };
       const label = this.labels.getItem(
-        `${ownerId}:${text}`,
+        `${ownerId}:${color}:${text}`,
         () => new Text({ text, style, anchor: 0.5 }),
       );
       label.position.set(x, y - radius - (isOwn ? 10 : 2));

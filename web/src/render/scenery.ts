@@ -1,5 +1,5 @@
 import { Graphics } from "pixi.js";
-import type { ArenaProperties, Body } from "tickarena";
+import type { ArenaProperties, Body, Zone } from "tickarena";
 import { toWorldPoint } from "../geometry";
 import { COLORS } from "./palette";
 
@@ -42,8 +42,28 @@ export function drawPolygon(body: Body, color: number): Graphics {
     .stroke({ color: COLORS.background, alpha: 0.4, width: EDGE_WIDTH, alignment: 1 });
 }
 
-/** Draws the floor, its grid and the static bodies. */
-export function drawScenery({ boundsMin, boundsMax }: ArenaProperties, walls: Body[]): Graphics {
+function drawZone(graphics: Graphics, { color, radius, points }: Zone): void {
+  if (!color) {
+    return;
+  }
+  const coordinates = points.flatMap(({ x, y }) => [x * UNITS_PER_METER, y * UNITS_PER_METER]);
+  if (radius === 0) {
+    graphics.poly(coordinates).fill(color);
+  } else if (points.length === 1) {
+    graphics.circle(coordinates[0], coordinates[1], radius * UNITS_PER_METER).fill(color);
+  } else {
+    graphics
+      .poly(coordinates, false)
+      .stroke({ color, width: 2 * radius * UNITS_PER_METER, cap: "round", join: "round" });
+  }
+}
+
+/** Draws the floor, its grid, its zones and the static bodies. */
+export function drawScenery(
+  { boundsMin, boundsMax }: ArenaProperties,
+  walls: Body[],
+  zones: Zone[] = [],
+): Graphics {
   const graphics = createGraphics();
   const [left, bottom, right, top] = [boundsMin.x, boundsMin.y, boundsMax.x, boundsMax.y].map(
     (value) => value * UNITS_PER_METER,
@@ -62,6 +82,7 @@ export function drawScenery({ boundsMin, boundsMax }: ArenaProperties, walls: Bo
     }
     graphics.stroke({ color: COLORS.grid, alpha: 0.07, width: spacing / 30 });
   }
+  zones.forEach((zone) => drawZone(graphics, zone));
   // All edges come before all fills, so that walls that touch merge into one shape.
   const edge = { color: COLORS.wallEdge, width: 2 * EDGE_WIDTH };
   walls.forEach((wall) => addOutline(graphics, wall).stroke(edge));

@@ -5,6 +5,7 @@
 #include "base/hash.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
+#include "roles/gateway/api/match_endpoints.hpp"
 #include "roles/gateway/api/object_details.hpp"
 #include "simulation/world/world.hpp"
 
@@ -54,11 +55,27 @@ Result<void> AccessEndpoints::create_link(const CallPointer& call) {
         (creator.expires_at - wall_time).count(), (claims.expires_at - wall_time).count());
     claims.expires_at = creator.expires_at;
   }
-  return store_link(call, claims, request->participant_limit, notice);
+  if (!request->team_name) {
+    return store_link(call, claims, request->participant_limit, notice);
+  }
+  if (claims.role != Role::kStudent) {
+    return make_error(ErrorCode::kInvalidArgument, "team needs role=student");
+  }
+  load_match_definition(
+      replays_, call, [this, call, link = *request](const match::Definition& definition) {
+        return api::find_team_number(definition, *link.team_name).and_then([&](uint8_t team) {
+          pb::ShareLink team_fields;
+          team_fields.set_team(team);
+          team_fields.set_team_name(*link.team_name);
+          return store_link(call, link.claims, link.participant_limit, {}, team_fields);
+        });
+      });
+  return {};
 }
 
 Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims claims,
-                                         uint32_t participant_limit, const std::string& notice) {
+                                         uint32_t participant_limit, const std::string& notice,
+                                         const pb::ShareLink& team_fields) {
   const TokenClaims& creator = call->claims;
   claims.issued_at = creator.issued_at;
   claims.issuer_key_hash = creator.issuer_key_hash;
@@ -86,6 +103,7 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   TICKARENA_RETURN_IF_ERROR(authority_.sign_token(claims));
   pb::AccessChange change;
   pb::ShareLink& link = *change.mutable_created_link();
+  link = team_fields;
   link.set_role(std::string(get_role_name(claims.role)));
   link.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
   link.set_expires_at_unix_s(claims.expires_at.time_since_epoch().count());
@@ -192,11 +210,22 @@ Result<void> AccessEndpoints::clear_offline_students(const CallPointer& call) {
 
 Result<void> AccessEndpoints::submit_action(const CallPointer& call) {
   const Result<Bytes> command = api::parse_action_request(call->request.body);
-  TICKARENA_RETURN_IF_ERROR(command);
+  const auto commit = [this, call](const Bytes& bytes) { commit_action(call, bytes); };
+  if (command || command.error().code != ErrorCode::kNotFound) {
+    return command.map(commit);
+  }
+  load_match_definition(replays_, call, [=](const match::Definition& definition) {
+    return api::parse_action_request(call->request.body, &definition).map(commit);
+  });
+  return {};
+}
+
+void AccessEndpoints::commit_action(const CallPointer& call, const Bytes& command) {
   pb::AccessChange change;
-  change.set_command(*command);
-  const bool can_be_declined = *command == world::encode_command(world::SingleStepCommand{}) ||
-                               *command == world::encode_command(world::ResetCommand{});
+  change.set_command(command);
+  const bool can_be_declined = world::requires_match(world::decode_command(command).value()) ||
+                               command == world::encode_command(world::SingleStepCommand{}) ||
+                               command == world::encode_command(world::ResetCommand{});
   commit_access_change(call, std::move(change), [=, this](const pb::AccessChangeResult& result) {
     if (can_be_declined) {
       resolve_action(call, result.action());
@@ -204,7 +233,6 @@ Result<void> AccessEndpoints::submit_action(const CallPointer& call) {
       call->respond(api::make_action_response(result.action(), world::CommandStatus::kOk));
     }
   });
-  return {};
 }
 
 void AccessEndpoints::resolve_action(const CallPointer& call, const pb::SavedAction& action) {

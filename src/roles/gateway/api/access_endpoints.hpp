@@ -22,7 +22,7 @@ class AccessEndpoints {
   Result<void> create_link(const CallPointer& call);
   /// Commits a link of `call->arena_id`, and responds with its token.
   Result<void> store_link(const CallPointer& call, TokenClaims claims, uint32_t participant_limit,
-                          const std::string& notice = {});
+                          const std::string& notice = {}, const pb::ShareLink& team_fields = {});
   Result<void> list_links(const CallPointer& call);
   Result<void> revoke_link(const CallPointer& call);
   Result<void> inspect_roster(const CallPointer& call);
@@ -43,6 +43,7 @@ class AccessEndpoints {
   /// Responds with the error, or with the formatted result once `change` is committed.
   void submit_access_change(const CallPointer& call, pb::AccessChange change,
                             AccessFormatter format_result);
+  void commit_action(const CallPointer& call, const Bytes& command);
   /// Responds with what the world did with `action`. A gateway gets no frames, so it replays.
   void resolve_action(const CallPointer& call, const pb::SavedAction& action);
 

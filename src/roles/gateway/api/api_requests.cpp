@@ -267,6 +267,57 @@ Bytes encode_permissions(const world::ChangePermissionsCommand& change) {
   return world::encode_command(change);
 }
 
+Result<uint8_t> find_name_index(std::string_view field, std::string_view name,
+                                std::span<const std::string> names) {
+  const auto entry = std::ranges::find(names, name);
+  if (entry == names.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={:.40} is not one of [{}]", field, name,
+                      fmt::join(names, ", "));
+  }
+  return static_cast<uint8_t>(entry - names.begin());
+}
+
+/// Parses the action set_team or, if `is_correction`, adjust_score.
+Result<world::Command> parse_match_action(ByteView body, bool is_correction,
+                                          const match::Definition& definition) {
+  const Result<json> object =
+      is_correction
+          ? parse_object(body, {"action", "participant_id", "team", "round", "counter", "amount"})
+          : parse_object(body, {"action", "participant_id", "team"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<uint64_t> id = read_integer(*object, "participant_id", 0, world::kParticipantIdMax);
+  TICKARENA_RETURN_IF_ERROR(id);
+  const ParticipantId participant_id{static_cast<uint32_t>(*id)};
+  Result<uint8_t> team = 0;
+  if (!is_correction || object->contains("team")) {
+    team = read_string(*object, "team").and_then([&](const std::string& name) {
+      return find_team_number(definition, name);
+    });
+  }
+  TICKARENA_RETURN_IF_ERROR(team);
+  if (!is_correction) {
+    return world::SetTeamCommand{participant_id, *team};
+  }
+  const Result<uint64_t> round = read_integer(*object, "round", 0, UINT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(round);
+  const Result<uint8_t> counter_index =
+      read_string(*object, "counter").and_then([&](const std::string& name) {
+        return name.empty() ? Result<uint8_t>(0)
+                            : find_name_index("counter", name, definition.counter_names);
+      });
+  TICKARENA_RETURN_IF_ERROR(counter_index);
+  const json amount = object->value("amount", json());
+  if (!amount.is_number_integer() || std::abs(amount.get<double>()) > match::kCounterMagnitudeMax) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "amount={0:.40} is not an integer from -{1} to {1}", amount.dump(),
+                      match::kCounterMagnitudeMax);
+  }
+  const world::AdjustScoreCommand command{static_cast<uint32_t>(*round), participant_id, *team,
+                                          *counter_index, amount.get<int32_t>()};
+  TICKARENA_RETURN_IF_ERROR(world::validate_command(command));
+  return command;
+}
+
 }  // namespace
 
 Result<uint64_t> parse_integer(std::string_view name, std::string_view text, uint64_t maximum) {
@@ -404,15 +455,63 @@ Result<std::optional<std::set<uint64_t>>> parse_clear_request(ByteView body) {
   return ids->get<std::set<uint64_t>>();
 }
 
-Result<Bytes> parse_action_request(ByteView body) {
+Result<uint8_t> find_team_number(const match::Definition& definition, std::string_view name) {
+  std::vector<std::string> names(definition.teams.size());
+  std::ranges::transform(definition.teams, names.begin(), &match::Team::name);
+  return find_name_index("team", name, names).map([](uint8_t index) { return ++index; });
+}
+
+Result<pb::AccessChange> parse_names_request(ByteView body) {
+  constexpr size_t kApprovedNameBytesMax = 128;
+  const Result<json> object = parse_object(body, {"names"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const json names = object->value("names", json());
+  const auto is_entry = [](const json& entry) {
+    return entry.size() == 2 && entry.contains("id") && entry.contains("name");
+  };
+  if (!names.is_array() || !std::all_of(names.begin(), names.end(), is_entry)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "names must be an array of objects with the fields id and name");
+  }
+  pb::AccessChange change;
+  pb::ApprovedNames& approved_names = *change.mutable_approved_names();
+  for (const json& entry : names) {
+    const Result<uint64_t> id = read_integer(entry, "id", 0, UINT32_MAX);
+    TICKARENA_RETURN_IF_ERROR(id);
+    const Result<std::string> name = read_string(entry, "name").and_then(refuse_blank_name);
+    TICKARENA_RETURN_IF_ERROR(name);
+    if (name->size() > kApprovedNameBytesMax || has_control_character(*name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "name must have at most {} bytes and no control characters",
+                        kApprovedNameBytesMax);
+    }
+    pb::ApprovedName& approved = *approved_names.add_entries();
+    approved.set_participant_id(*id);
+    approved.set_name(*name);
+  }
+  return change;
+}
+
+Result<Bytes> parse_action_request(ByteView body, const match::Definition* definition) {
   const Result<json> object =
       parse_object(body, {"action", "can_move_unowned", "can_move_others", "can_remove_others",
-                          "body_quota", "joint_quota", "is_drive_only"});
+                          "body_quota", "joint_quota", "is_drive_only", "participant_id", "team",
+                          "round", "counter", "amount"});
   TICKARENA_RETURN_IF_ERROR(object);
   const Result<std::string> action = read_string(*object, "action");
   TICKARENA_RETURN_IF_ERROR(action);
   if (*action == "set_permissions") {
-    return read_permissions(*object).map(encode_permissions);
+    return parse_object(body, {"action", "can_move_unowned", "can_move_others", "can_remove_others",
+                               "body_quota", "joint_quota", "is_drive_only"})
+        .and_then(read_permissions)
+        .map(encode_permissions);
+  }
+  if (*action == "adjust_score" || *action == "set_team") {
+    if (definition == nullptr) {
+      return make_error(ErrorCode::kNotFound, "action={} needs a match", *action);
+    }
+    return parse_match_action(body, *action == "adjust_score", *definition)
+        .map(world::encode_command);
   }
   TICKARENA_RETURN_IF_ERROR(parse_object(body, {"action"}));
   using Entry = std::pair<std::string_view, world::Command>;
@@ -421,16 +520,19 @@ Result<Bytes> parse_action_request(ByteView body) {
                                     {"resume", world::SetPausedCommand{false}},
                                     {"step", world::SingleStepCommand{}},
                                     {"reset", world::ResetCommand{}},
+                                    {"start_round", world::StartRoundCommand{}},
+                                    {"end_round", world::EndRoundCommand{}},
                                     {"lock_spawning", world::SetSpawnLockedCommand{true}},
                                     {"unlock_spawning", world::SetSpawnLockedCommand{false}}}) {
     if (name == *action) {
       return world::encode_command(command);
     }
   }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "action={:.40} is not one of pause, resume, step, reset, lock_spawning, "
-                    "unlock_spawning, set_permissions",
-                    *action);
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "action={:.40} is not one of pause, resume, step, reset, lock_spawning, "
+      "unlock_spawning, set_permissions, start_round, end_round, adjust_score, set_team",
+      *action);
 }
 
 Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
@@ -494,7 +596,7 @@ Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
 }
 
 Result<LinkRequest> parse_link_request(ByteView body, std::chrono::sys_seconds wall_time) {
-  const Result<json> object = parse_object(body, {"role", "ttl_s", "participant_limit"});
+  const Result<json> object = parse_object(body, {"role", "ttl_s", "participant_limit", "team"});
   TICKARENA_RETURN_IF_ERROR(object);
   const Result<uint64_t> limit =
       read_integer(*object, "participant_limit", kDefaultParticipantLimit, kParticipantLimitMax);
@@ -502,8 +604,11 @@ Result<LinkRequest> parse_link_request(ByteView body, std::chrono::sys_seconds w
   if (*limit == 0) {
     return make_error(ErrorCode::kInvalidArgument, "participant_limit=0 must be positive");
   }
+  const Result<std::string> team_name = read_string(*object, "team");
+  TICKARENA_RETURN_IF_ERROR(team_name);
   return read_claims(*object, wall_time).map([&](const TokenClaims& claims) {
-    return LinkRequest{claims, static_cast<uint32_t>(*limit)};
+    return LinkRequest{claims, static_cast<uint32_t>(*limit),
+                       object->contains("team") ? std::optional(*team_name) : std::nullopt};
   });
 }
 

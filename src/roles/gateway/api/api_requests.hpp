@@ -6,6 +6,7 @@
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
 #include "proto/history.pb.h"
+#include "simulation/match/definition.hpp"
 
 /// Parsers for the untrusted parts of API requests; see docs/http-api.md.
 namespace tickarena::api {
@@ -53,8 +54,12 @@ Result<void> validate_name(std::string name);
 [[nodiscard]] Result<std::optional<std::set<uint64_t>>> parse_clear_request(ByteView body);
 /// Returns `keeps_running`.
 [[nodiscard]] Result<bool> parse_settings_request(ByteView body);
-/// Returns an encoded teacher command.
-[[nodiscard]] Result<Bytes> parse_action_request(ByteView body);
+/// Returns an encoded teacher command, or kNotFound if that needs the arena's `definition`.
+[[nodiscard]] Result<Bytes> parse_action_request(ByteView body,
+                                                 const match::Definition* definition = nullptr);
+[[nodiscard]] Result<pb::AccessChange> parse_names_request(ByteView body);
+[[nodiscard]] Result<uint8_t> find_team_number(const match::Definition& definition,
+                                               std::string_view name);
 /// The body names a subject, or has a token that `authority` accepts. Its `revoked_at` is limited
 /// to `wall_time`, unless `is_restored`.
 [[nodiscard]] Result<pb::SubjectRevocation> parse_revocation_request(
@@ -64,6 +69,7 @@ Result<void> validate_name(std::string name);
 struct LinkRequest {
   TokenClaims claims;
   uint32_t participant_limit = 0;
+  std::optional<std::string> team_name;
 };
 
 /// These return the claims that the body asks for.

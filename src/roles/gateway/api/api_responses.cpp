@@ -228,6 +228,7 @@ HttpResponse make_link_list_response(const pb::ShareLinkList& list,
            {"expires_at", link.expires_at_unix_s()},
            {"participant_limit", link.participant_limit()},
            {"participant_count", link.participant_count()},
+           {"team", link.team() == 0 ? Json() : Json(link.team_name())},
            {"is_revoked", link.is_revoked()},
            {"parent_id", link.parent_link_id() == 0 ? Json() : Json(link.parent_link_id())}});
     }

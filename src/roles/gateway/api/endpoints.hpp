@@ -8,6 +8,7 @@
 #include "roles/gateway/api/experiment_endpoints.hpp"
 #include "roles/gateway/api/import_endpoint.hpp"
 #include "roles/gateway/api/join_endpoint.hpp"
+#include "roles/gateway/api/match_endpoints.hpp"
 #include "roles/gateway/api/node_endpoints.hpp"
 #include "roles/gateway/api/token_endpoints.hpp"
 
@@ -25,6 +26,7 @@ struct Endpoints {
         verification_waiter(environment, requester),
         arenas(environment, cluster, requester, directory, controller, creator, quotas),
         access(environment, cluster, authority, requester, replays, verification_waiter),
+        matches(environment, requester, replays, verification_waiter),
         join(environment, cluster, authority),
         experiments(environment, requester, directory, creator, replays, verification_waiter),
         imports(environment, cluster, requester, creator),
@@ -35,7 +37,7 @@ struct Endpoints {
   template <typename Group>
   Group& get_group() {
     return std::get<Group&>(
-        std::tie(arenas, access, join, experiments, imports, backups, tokens, nodes));
+        std::tie(arenas, access, matches, join, experiments, imports, backups, tokens, nodes));
   }
 
   ArenaRequester requester;
@@ -47,6 +49,7 @@ struct Endpoints {
 
   ArenaEndpoints arenas;
   AccessEndpoints access;
+  MatchEndpoints matches;
   JoinEndpoint join;
   ExperimentEndpoints experiments;
   ImportEndpoint imports;

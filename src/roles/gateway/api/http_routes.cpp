@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kSceneBodyBytesMax = 2 * limits::kSceneBytesMax;
 /// Holds the participant ids of a whole roster.
 constexpr size_t kRosterBodyBytesMax = 32 << 10;
+/// Holds the names of 1,000 participants.
+constexpr size_t kNamesBodyBytesMax = 256 << 10;
 /// Below the log's limit for uncommitted entries.
 constexpr size_t kRestoreBodyBytesMax = size_t{15} << 20;
 
@@ -60,6 +62,12 @@ std::span<const ApiRoute> get_api_routes() {
        call_member<&AccessEndpoints::inspect_controls>},
       {"GET", "/v1/arenas/{id}/objects", kStudent, kArena,
        call_member<&AccessEndpoints::inspect_objects>},
+      {"GET", "/v1/arenas/{id}/results", kTeacher, kArena,
+       call_member<&MatchEndpoints::inspect_results>},
+      {"GET", "/v1/arenas/{id}/names", kSpectator, kArena,
+       call_member<&MatchEndpoints::list_approved_names>},
+      {"POST", "/v1/arenas/{id}/names", kTeacher, kArena,
+       call_member<&MatchEndpoints::approve_names>, kNone, kNamesBodyBytesMax},
       {"GET", "/v1/arenas/{id}/history", kTeacher, kArena,
        call_member<&ExperimentEndpoints::export_history>},
       {"POST", "/v1/arenas/{id}/experiments", kTeacher, kArena,

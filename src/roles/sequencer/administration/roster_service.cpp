@@ -204,6 +204,10 @@ pb::ArenaResponse list_participant_names(const pb::ArenaRecord& arena,
   constexpr int kPageSize = 2000;
   pb::ArenaResponse response;
   pb::ParticipantNames& page = *response.mutable_participant_names();
+  if (request.lists_approved_names()) {
+    *page.mutable_approved_names() = arena.access().approved_names();
+    return response;
+  }
   int64_t index = request.after_participant_id();
   for (; index < arena.participants_size() && page.names_size() < kPageSize; ++index) {
     page.add_names(arena.participants(static_cast<int>(index)).name());

@@ -337,7 +337,7 @@ void ArenaSessions::submit_command(SessionConnection& connection, const pb::Subm
                     .target_tick = {command.target_tick()},
                     .expiry_tick = {command.expiry_tick()},
                     .expires_at = compute_expiry_time(connection, command, now),
-                    .payload = command.payload(),
+                    .payload = apply_link_team(arena_, connection.link_id, command.payload()),
                     .received_at = now});
 }
 

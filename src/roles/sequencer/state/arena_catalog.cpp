@@ -214,6 +214,7 @@ pb::ArenaDescription summarize_arena(const pb::ArenaRecord& arena) {
   description.set_experiment_count(arena.experiments_size());
   description.set_suspension_reason(arena.suspension_reason());
   description.set_command_count(arena.command_count());
+  description.set_approved_names_hash(arena.access().approved_names().hash());
   description.set_revision(get_revision(arena));
   description.set_next_blob_name(get_next_blob_name(arena));
   return description;

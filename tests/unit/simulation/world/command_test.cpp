@@ -14,6 +14,8 @@ using testing::HasSubstr;
 
 std::vector<Command> make_one_of_each() {
   return {ClaimRoverCommand{},
+          SetGripperCommand{false},
+          ClaimTeamRoverCommand{2},
           ForceCommand{BodyId{7}, {to_force(1), to_force(-2)}, to_force(0.5), 6},
           DriveCommand{kOwnRover, to_fixed(1), to_fixed(-1), 120},
           SpawnCommand{{.shape = physics::make_circle(to_fixed(0.3)), .position = to_fixed(1, 2)}},
@@ -31,8 +33,6 @@ std::vector<Command> make_one_of_each() {
           RemoveParticipantCommand{ParticipantId{5}, true},
           ChangePermissionsCommand{.can_move_others = false, .joint_quota = 4},
           SetPermissionsCommand{{.can_move_others = true, .body_quota = 3}},
-          SetGripperCommand{false},
-          ClaimTeamRoverCommand{2},
           StartRoundCommand{},
           EndRoundCommand{},
           AdjustScoreCommand{3, {4}, 0, 1, -5},
@@ -84,7 +84,7 @@ TEST(Command, OutOfRangeValuesAreNamed) {
 TEST(Command, ControlsAndUnusualSpawnsRequireTeacher) {
   const std::vector<Command> commands = make_one_of_each();
   for (size_t index = 0; index < commands.size(); ++index) {
-    EXPECT_EQ(requires_teacher(commands[index]), index >= 11) << index;
+    EXPECT_EQ(requires_teacher(commands[index]), index >= 13) << index;
   }
   const physics::Shape small = physics::make_circle(kStudentHalfExtentMax);
   EXPECT_FALSE(requires_teacher(SpawnCommand{{.shape = small}}));
