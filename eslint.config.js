@@ -8,7 +8,7 @@ export default typescript.config(
   { files: ["**/*.{js,mjs}"], languageOptions: { globals: globals.node } },
   // These tests also pass functions to a page, where they run with its globals.
   {
-    files: ["tests/e2e/*.js", "bench/clients/*.js"],
+    files: ["tests/{e2e,lessons}/*.js", "bench/clients/*.js"],
     languageOptions: {
       globals: { ...globals.browser, arena: "readonly", camera: "readonly", replay: "readonly" },
     },

@@ -85,7 +85,6 @@ test("a lesson continues through a killed router and leader, and is saved, repla
   const file = await downloadWithButton(teacher, "Export");
   assert.ok((await cluster.runCommand("replay", file)).tick_count > lastSeen.tick - firstSeen.tick);
 
-  await clickButton(students[0], "Experiments");
   const studentReplay = await openWithButton(students[0], "Replay");
   await waitForStatus(studentReplay, /All \d+ hashes match/);
   for (const { tick, stateHash } of [firstSeen, lastSeen]) {

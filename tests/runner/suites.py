@@ -130,10 +130,10 @@ def list_independent_jobs() -> Iterator[Job]:
         yield make_cluster_job(f"independent/{variant}", command, 4)
 
 
-def list_e2e_jobs() -> Iterator[Job]:
-    for path in sorted(Path("tests/e2e").glob("*.test.js")):
+def list_node_jobs(suite: str) -> Iterator[Job]:
+    for path in sorted(Path("tests", suite).glob("*.test.js")):
         command = ["node", "--test", "--test-reporter=spec", str(path)]
-        job = make_cluster_job(f"e2e/{path.name}", command, 4, INSTALL_PYTHON_SDK)
+        job = make_cluster_job(f"{suite}/{path.name}", command, 4, INSTALL_PYTHON_SDK)
         yield dataclasses.replace(job, environment={"IS_PYTHON_SDK_INSTALLED": "1"})
 
 
@@ -215,7 +215,8 @@ DEFAULT_SUITES: Suites = {
     "access": lambda: list_unittest_jobs("access", 2),
     "regression": lambda: list_unittest_jobs("regression", 2),
     "conformance": lambda: list_unittest_jobs("conformance", 2),
-    "e2e": list_e2e_jobs,
+    "e2e": lambda: list_node_jobs("e2e"),
+    "lessons": lambda: list_node_jobs("lessons"),
     "dst": list_simulation_jobs,
     "planted_bugs": lambda: [
         Job(

@@ -12,6 +12,31 @@
 namespace tickarena {
 namespace {
 
+std::string_view explain_declined_action(const world::Command& command,
+                                         world::CommandStatus status) {
+  using enum world::CommandStatus;
+  if (status == kWrongPhase) {
+    return std::visit(
+        Overloaded{[](const world::StartRoundCommand&) { return "a round is in progress"; },
+                   [](const world::EndRoundCommand&) { return "no round is running"; },
+                   [](const world::SetTeamCommand&) { return "teams change only in the lobby"; },
+                   [](const auto&) { return "the round has not started"; }},
+        command);
+  }
+  switch (status) {
+    case kNotPaused:
+      return "the world is not paused";
+    case kTooFrequent:
+      return "the limits are one step per tick, and one reset or start_round per 60 ticks";
+    case kNotInScene:
+      return "the scene has no match";
+    case kNoRover:
+      return "participant_id has no rover";
+    default:
+      return "the results have no such round, or no such participant_id in it";
+  }
+}
+
 HttpResponse make_empty_response(const pb::AccessChangeResult& /*result*/) {
   return {.status = 204};
 }
@@ -223,29 +248,34 @@ Result<void> AccessEndpoints::submit_action(const CallPointer& call) {
 void AccessEndpoints::commit_action(const CallPointer& call, const Bytes& command) {
   pb::AccessChange change;
   change.set_command(command);
-  const bool can_be_declined = world::requires_match(world::decode_command(command).value()) ||
+  const world::Command decoded_command = world::decode_command(command).value();
+  const bool can_be_declined = world::requires_match(decoded_command) ||
                                command == world::encode_command(world::SingleStepCommand{}) ||
                                command == world::encode_command(world::ResetCommand{});
   commit_access_change(call, std::move(change), [=, this](const pb::AccessChangeResult& result) {
     if (can_be_declined) {
-      resolve_action(call, result.action());
+      resolve_action(call, result.action(), decoded_command);
     } else {
       call->respond(api::make_action_response(result.action(), world::CommandStatus::kOk));
     }
   });
 }
 
-void AccessEndpoints::resolve_action(const CallPointer& call, const pb::SavedAction& action) {
+void AccessEndpoints::resolve_action(const CallPointer& call, const pb::SavedAction& action,
+                                     const world::Command& command) {
   const auto read_status = [index = action.index()](const world::World& world) {
     const auto& results = world.get_events().results;
     const auto result = std::ranges::find(results, index, &world::CommandResult::index);
     return Bytes(
         1, static_cast<char>(result == results.end() ? world::CommandStatus::kOk : result->status));
   };
-  const auto respond = [call, action](const Result<Bytes>& status) {
-    call->respond(api::make_action_response(
-        action,
-        status ? std::optional(static_cast<world::CommandStatus>(status->front())) : std::nullopt));
+  const auto respond = [call, action, command](const Result<Bytes>& bytes) {
+    const auto status =
+        bytes ? std::optional(static_cast<world::CommandStatus>(bytes->front())) : std::nullopt;
+    call->respond(api::make_action_response(action, status).map_error([&](Error error) {
+      error.message += fmt::format(": {}", explain_declined_action(command, *status));
+      return error;
+    }));
   };
   const Tick tick{action.tick()};
   verification_waiter_.wait_for_tick(

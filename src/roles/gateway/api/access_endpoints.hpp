@@ -3,6 +3,7 @@
 #include "roles/gateway/api/api_call.hpp"
 #include "roles/gateway/jobs/replay_jobs.hpp"
 #include "roles/gateway/jobs/verification_waiter.hpp"
+#include "simulation/formats/command.hpp"
 
 namespace tickarena {
 
@@ -45,7 +46,8 @@ class AccessEndpoints {
                             AccessFormatter format_result);
   void commit_action(const CallPointer& call, const Bytes& command);
   /// Responds with what the world did with `action`. A gateway gets no frames, so it replays.
-  void resolve_action(const CallPointer& call, const pb::SavedAction& action);
+  void resolve_action(const CallPointer& call, const pb::SavedAction& action,
+                      const world::Command& command);
 
   Environment& environment_;
   ClusterClient& cluster_;

@@ -64,6 +64,16 @@ TEST(MatchDocument, TemplateAcceptsAnotherDurationButNoOtherRules) {
               testing::HasSubstr("match.rules: unknown field"));
 }
 
+TEST(MatchDocument, SumoRingIsAZoneInsteadOfMovableBodies) {
+  const world::Scene scene =
+      world::decode_scene(compile_scene(R"({"kind": "sumo"})").value()).value();
+  for (const physics::BodyDefinition& body : scene.bodies) {
+    EXPECT_TRUE(body.type == physics::BodyType::kStatic || body.position == physics::Vector2{});
+  }
+  ASSERT_TRUE(scene.match);
+  EXPECT_EQ(scene.match->zones.at(0).radius, physics::to_fixed(8));
+}
+
 TEST(MatchDocument, TagsNeedAMatch) {
   EXPECT_THAT(get_compile_error(R"({"bodies": [{"radius": 1, "tags": ["ball"]}]})"),
               testing::HasSubstr("bodies[0].tags: the field would have no effect"));
