@@ -23,6 +23,7 @@ inline constexpr auto kCurrentHashes = std::to_array<uint64_t>({
     0x9b6f93011d7e61ae,  // world kind=0 versions=4,4
     0xb481fdadb9561921,  // world kind=1 versions=4,4
     0x9389ddb8c4bdf471,  // world kind=2 versions=4,4
+    0xb44adb222328f017,  // world kind=3 versions=4,4
 });
 
 }  // namespace tickarena

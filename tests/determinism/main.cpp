@@ -218,6 +218,10 @@ Stream make_fuzz_stream(uint64_t seed) {
 
 /// Meant for a build with TICKARENA_PHYSICS_CHECKED and sanitizers, where any overflow aborts.
 void fuzz_commands(uint64_t seed) {
+  if (seed % 8 == 1) {
+    std::ignore = world::compute_world_run_hash(
+        {world::WorldRun::Kind::kMatch, {kNewestEngineVersion, kNewestEngineVersion}, seed});
+  }
   Random random(seed);
   const auto body_count = static_cast<uint32_t>(random.draw_below(80));
   // The newest version gets half of the seeds. The division gives every version both profiles.

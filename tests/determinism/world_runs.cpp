@@ -170,7 +170,8 @@ World unwrap_world(Result<World> world) {
 uint64_t compute_world_run_hash(const WorldRun& run) {
   const bool is_random = run.kind != WorldRun::Kind::kLimits;
   const uint32_t tick_count = is_random ? 400 : 6;
-  Random random(100 * static_cast<uint32_t>(run.kind) + 10 * run.versions[0] + run.versions[1]);
+  Random random(1000 * run.seed + uint64_t{100} * static_cast<uint32_t>(run.kind) +
+                uint64_t{10} * run.versions[0] + run.versions[1]);
   World world = unwrap_world(World::create(encode_scene(make_run_scene(run))));
   uint64_t hash = 0;
   for (uint32_t tick = 0; tick < tick_count; ++tick) {
@@ -196,7 +197,8 @@ uint64_t compute_world_run_hash(const WorldRun& run) {
     }
   }
   TICKARENA_ASSERT_EQ(world.get_engine().get_version(), run.versions[1]);
-  TICKARENA_ASSERT(!world.find_match() || world.collect_results()->rounds.size() > 1);
+  TICKARENA_ASSERT(run.seed != 0 || !world.find_match() ||
+                   world.collect_results()->rounds.size() > 1);
   return hash_bytes(save_world(world), hash);
 }
 

@@ -21,6 +21,8 @@ struct WorldRun {
   Kind kind;
   /// The run upgrades from the first version to the second after half of its ticks.
   std::array<physics::EngineVersion, 2> versions;
+  /// Selects other random commands than those of the pinned run, which has seed 0.
+  uint64_t seed = 0;
 };
 
 /// Covers the state hash and the command results of every tick, a checkpoint and a fork.

@@ -83,6 +83,7 @@ std::string describe_command(const CommandRecord& command) {
 struct ReplayedTick {
   uint64_t state_hash = 0;
   uint32_t command_count = 0;
+  uint64_t scoreboard_hash = 0;
 };
 
 using ReplayedTicks = std::map<Tick, ReplayedTick>;
@@ -104,6 +105,12 @@ std::optional<Violation> check_viewed_ticks(const ArenaRecord& record, const Vie
                                             const ReplayedTicks& replayed_ticks) {
   for (const UpdateRecord& update : viewer.updates) {
     if (is_logged(replayed_ticks, update.header, update.command_count)) {
+      if (update.header.tick != Tick{} &&
+          update.scoreboard_hash != replayed_ticks.at(update.header.tick).scoreboard_hash) {
+        return make_violation("identical", record,
+                              "{} saw another scoreboard than the replay's at tick {}", viewer.name,
+                              update.header.tick);
+      }
       continue;
     }
     if (update.generation != LogGeneration{} || !is_tick_revocable(record, update.header.tick)) {
@@ -237,6 +244,13 @@ std::optional<Violation> check_identical_state(const ArenaRecord& record, const 
   ReplayedTicks replayed_ticks;
   Replayer replayer([&](const world::World& world) {
     replayed_ticks[world.get_tick()].state_hash = world.get_hash();
+    if (const auto match = world.find_match()) {
+      replayed_ticks[world.get_tick()].scoreboard_hash = match->state.scoreboard.compute_hash();
+      if (std::ranges::count(match->state.tick_events, match::EventKind::kRule,
+                             &match::Event::kind) > 0) {
+        record_coverage("dst.match_rule_checked");
+      }
+    }
   });
   for (const pb::HistoryPage& page : history) {
     for (const pb::LoggedTick& tick : page.ticks()) {

@@ -5,8 +5,24 @@
 #include "base/hash.hpp"
 #include "base/limits.hpp"
 #include "simulation/formats/command.hpp"
+#include "simulation/world/match_sections.hpp"
 
 namespace tickarena::dst {
+namespace {
+
+world::Command draw_referee_command(Random& random) {
+  const auto team = static_cast<uint8_t>(1 + random.draw_below(2));
+  const uint64_t choice = random.draw_below(10);
+  if (choice < 6) {
+    return world::StartRoundCommand{};
+  }
+  if (choice < 9) {
+    return world::AdjustScoreCommand{.team = team, .amount = 1};
+  }
+  return world::EndRoundCommand{};
+}
+
+}  // namespace
 
 Participant::Participant(Simulation& simulation, ArenaRecord& record, ParticipantOptions options)
     : simulation_(simulation),
@@ -150,6 +166,9 @@ Bytes Participant::draw_payload() {
   const auto draw_body_id = [&] {
     return BodyId{created_ids_[random.draw_below(created_ids_.size())]};
   };
+  if (options_.join.role == Role::kTeacher) {
+    return world::encode_command(draw_referee_command(random));
+  }
   const uint64_t choice = random.draw_below(100);
   if (created_ids_.empty() || choice < 3) {
     return world::encode_command(world::ClaimRoverCommand{});
@@ -165,6 +184,9 @@ Bytes Participant::draw_payload() {
   }
   if (choice < 19) {
     return world::encode_command(world::RemoveBodyCommand{draw_body_id()});
+  }
+  if (record_.has_match && choice >= 90) {
+    return world::encode_command(world::SetGripperCommand{choice < 97});
   }
   if (choice < 21) {
     return "not a command";
@@ -247,6 +269,11 @@ void Participant::on_view_update(const client::ViewUpdate& update) {
   if (!update.snapshot_reason) {
     get_viewer_record().updates.back().command_count =
         view::parse_frame_commands(update.payload).value().command_count;
+  }
+  if (record_.has_match) {
+    const auto match = world::decode_match(*client_->get_view_session().get_view());
+    get_viewer_record().updates.back().scoreboard_hash =
+        match ? match->scoreboard.compute_hash() : 0;
   }
   record_.commit_times.try_emplace(update.header.tick, simulation_.get_time());
   if (result_matcher_) {

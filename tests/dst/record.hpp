@@ -47,6 +47,8 @@ struct UpdateRecord {
   LogGeneration generation;
   /// Absent for a snapshot.
   std::optional<uint32_t> command_count;
+  /// Of the viewer's decoded scoreboard; 0 without a match.
+  uint64_t scoreboard_hash = 0;
 };
 
 /// A moment at which a client reported its view as live.
@@ -83,6 +85,7 @@ struct ArenaRecord {
   Tick live_tick;
   Instant newest_acknowledged_send_time;
   bool starts_with_old_engine = false;
+  bool has_match = false;
   /// False if the run ended before the clients had resolved their commands.
   bool is_complete = false;
   std::optional<Rollback> rollback;

@@ -18,6 +18,7 @@
 #include "dst/identity_schedules.hpp"
 #include "dst/stale_map_schedule.hpp"
 #include "dst/teacher.hpp"
+#include "world_support/match_scene.hpp"
 
 namespace tickarena::dst {
 namespace {
@@ -70,6 +71,7 @@ class Scenario {
   Scenario(uint64_t seed, const Schedule* schedule)
       : schedule_(schedule),
         has_gateway_students_(mix_bits(mix_bits(~seed)) % 3 == 0),
+        has_match_(mix_bits(mix_bits(~seed)) % 7 == 0),
         harness_(seed, schedule != nullptr && schedule->needs_small_segments) {}
 
   ScenarioResult run(std::function<void()> on_time_advanced) {
@@ -110,13 +112,15 @@ class Scenario {
           fmt::format(R"({{"kind": "{}", "bodies": 12, "rovers": 2, "seed": 1}})",
                       draw_choice(random_, {"field", "field", "pile", "chains"}));
       const bool has_old_engine = random_.draw_below(4) == 0;
+      const bool has_match = has_match_ && !has_old_engine;
       const Result<ArenaId> arena_id =
-          has_old_engine ? admin_.create_old_engine_arena(scene) : admin_.create_arena(scene);
+          has_old_engine ? admin_.create_old_engine_arena(scene)
+                         : admin_.create_arena(has_match ? Bytes(kMatchSceneDocument) : scene);
       if (!check_result(arena_id)) {
         return false;
       }
-      ArenaRecord& arena = harness_.arenas.emplace_back(
-          ArenaRecord{.arena_id = *arena_id, .starts_with_old_engine = has_old_engine});
+      ArenaRecord& arena = harness_.arenas.emplace_back(ArenaRecord{
+          .arena_id = *arena_id, .starts_with_old_engine = has_old_engine, .has_match = has_match});
       const std::array rates = {10.0, draw_choice(random_, {2.0, 10.0, 30.0, 30.0, 90.0})};
       // Two clients of one identity share its rate limit and its table of sessions.
       const bool shares_identity = random_.draw_below(5) == 0;
@@ -132,7 +136,9 @@ class Scenario {
           return false;
         }
       }
-      if (!add_participant(arena, Role::kSpectator, "spectator", {})) {
+      if (!add_participant(arena, Role::kSpectator, "spectator", {}) ||
+          (has_match &&
+           !add_participant(arena, Role::kTeacher, "referee", {.commands_per_s = 2}))) {
         return false;
       }
     }
@@ -291,6 +297,8 @@ class Scenario {
   const Schedule* schedule_;
   /// True if one student of each arena sends commands through the gateways.
   bool has_gateway_students_;
+  /// True if each arena of the newest engine version is a match, with a teacher who starts rounds.
+  bool has_match_;
   Harness harness_;
   Random& random_ = harness_.random;
   AdminClient admin_{harness_, "admin"};

@@ -17,10 +17,11 @@ std::string_view explain_declined_action(const world::Command& command,
   using enum world::CommandStatus;
   if (status == kWrongPhase) {
     return std::visit(
-        Overloaded{[](const world::StartRoundCommand&) { return "a round is in progress"; },
-                   [](const world::EndRoundCommand&) { return "no round is running"; },
-                   [](const world::SetTeamCommand&) { return "teams change only in the lobby"; },
-                   [](const auto&) { return "the round has not started"; }},
+        world::Overloaded{
+            [](const world::StartRoundCommand&) { return "a round is in progress"; },
+            [](const world::EndRoundCommand&) { return "no round is running"; },
+            [](const world::SetTeamCommand&) { return "teams change only in the lobby"; },
+            [](const auto&) { return "the round has not started"; }},
         command);
   }
   switch (status) {
