@@ -133,8 +133,15 @@ TEST_F(CommandRelayTest, OnlyTeachersMaySendTeacherCommands) {
       {SetMotorCommand{}, false},
       {DragCommand{}, false},
       {ChangePermissionsCommand{}, true},
+      {SetGripperCommand{}, false},
+      {StartRoundCommand{}, true},
+      {EndRoundCommand{}, true},
+      {AdjustScoreCommand{.team = 1, .amount = 1}, true},
+      {SetTeamCommand{{1}, 1}, true},
+      {AnnounceNamesCommand{}, true},
   };
-  ASSERT_EQ(commands.size(), std::variant_size_v<Command>);
+  // The remaining one is ClaimTeamRoverCommand.
+  ASSERT_EQ(commands.size() + 1, std::variant_size_v<Command>);
   TestClient& student = open_session(student_token);
   TestClient& teacher = open_session(sign_token(Role::kTeacher, kArena, "ada"));
   uint64_t sequence = 0;
@@ -146,6 +153,11 @@ TEST_F(CommandRelayTest, OnlyTeachersMaySendTeacherCommands) {
     EXPECT_THAT(
         collect_events(student),
         ElementsAre(needs_teacher ? fmt::format("refused {} permission_denied", sequence) : saved));
+  }
+  for (TestClient* client : {&student, &teacher}) {
+    client->submit_command(sequence + 1, encode_command(ClaimTeamRoverCommand{1}));
+    EXPECT_THAT(collect_events(*client),
+                ElementsAre(fmt::format("refused {} invalid_argument", sequence + 1)));
   }
 }
 
