@@ -40,6 +40,8 @@ struct StreamOptions {
   size_t send_buffer_bytes = 0;
   /// Bounds the unread bytes that the kernel holds for the stream; 0 keeps the system default.
   size_t receive_buffer_bytes = 0;
+  /// For listen(): bounds the input of a stream in one iteration of the event loop.
+  uint32_t read_size_max = 256 << 10;
   /// For listen(): lets other event loops of the process accept on the same address.
   bool shares_address = false;
   /// With `shares_address`: another loop already listens. Otherwise the address must be free.

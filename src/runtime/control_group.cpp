@@ -53,12 +53,13 @@ double ControlGroup::measure_memory_utilization() const {
   }
   std::ifstream statistics(memory_statistics_path_);
   std::string key;
+  double used_bytes = 0;
   for (double size_bytes = 0; statistics >> key >> size_bytes;) {
-    if (key == "anon" || key == "total_rss") {
-      return size_bytes / static_cast<double>(memory_limit_bytes_);
+    if (key == "anon" || key == "sock" || key == "total_rss") {
+      used_bytes += size_bytes;
     }
   }
-  return 0;
+  return used_bytes / static_cast<double>(memory_limit_bytes_);
 }
 
 }  // namespace tickarena

@@ -213,6 +213,7 @@ void SocketStreams::accept_connection(Listener& listener) {
   }
   Stream& stream = add_stream(listener.handler);
   stream.is_accepted = true;
+  stream.read_size_max = listener.options.read_size_max;
   stream.uses_mutual_tls = listener.options.uses_mutual_tls;
   if (listener.options.uses_tls || stream.uses_mutual_tls) {
     stream.tls = stream.uses_mutual_tls ? tls_context_.make_mutual_session(/*is_server=*/true)
@@ -397,7 +398,9 @@ void SocketStreams::read_input(Stream& stream) {
     return;
   }
   SystemError error;
-  const ByteView data(input_buffer_.data(), stream.socket->receive(input_buffer_, error));
+  const std::span buffer(input_buffer_.data(),
+                         std::min<size_t>(input_buffer_.size(), stream.read_size_max));
+  const ByteView data(buffer.data(), stream.socket->receive(buffer, error));
   if (error && error != asio::error::would_block) {
     end_stream(stream, error);
     return;
@@ -442,6 +445,11 @@ void SocketStreams::handle_tls_result(Stream& stream, const Result<bool>& has_mo
   }
   // A handler that has stopped reading may still answer a peer that has closed its half.
   if (current != nullptr && (has_failed || (!*has_more && current->is_reading))) {
+    if (!has_failed) {
+      // TLS requires a close_notify in each direction (RFC 8446, section 6.1).
+      current->tls->close(ciphertext_output_);
+      send_ciphertext(*current);
+    }
     end_stream(*current, has_failed ? SystemError(asio::error::fault) : asio::error::eof);
   }
 }

@@ -55,6 +55,7 @@ class SocketStreams final : public Poller {
     bool is_writer_blocked = false;
     bool has_write_failed = false;
     bool has_sent_handshake = false;
+    uint32_t read_size_max = UINT32_MAX;
     /// Shared with the handshake thread that advances it, during which the stream is not read.
     std::shared_ptr<TlsSession> tls;
     Bytes unsent_ciphertext;

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { joinArena, parseLink } from "tickarena";
 import { WebSocket, WebSocketServer } from "ws";
@@ -724,3 +725,19 @@ print(codes)`,
     assert.deepEqual(await run(proxy.link), ["malformed", "malformed"]);
   },
 );
+
+test("a client reconnects while its timer is overdue, as in a hidden tab", async (t) => {
+  const proxy = await startFaultProxy(t, (await cluster.createArena({ kind: "empty" })).student);
+  const arena = await joinForTest(t, proxy.link);
+  const timers = t.mock.method(globalThis, "setTimeout", () => undefined);
+  await sleep(1500);
+  timers.mock.restore();
+  assert.ok(timers.mock.callCount() > 0);
+  proxy.isRefusing = true;
+  proxy.resetConnections();
+  await sleep(1000);
+  let tickCount = 0;
+  arena.on("tick", () => ++tickCount);
+  proxy.isRefusing = false;
+  await waitUntil(() => tickCount > 0);
+});

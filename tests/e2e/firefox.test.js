@@ -62,7 +62,7 @@ test("Firefox joins over TLS behind HAProxy, runs a program and recovers from an
     });
     const sendRequest = fetch.bind(window);
     window.fetch = (url, request) => {
-      window.probeCount += request?.mode === "no-cors";
+      window.probeCount += String(url).includes("/v1/view") || String(url).includes("/v1/commands");
       return sendRequest(url, request);
     };
   });

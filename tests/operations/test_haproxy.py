@@ -117,6 +117,22 @@ class HaproxyTest(DeploymentTest):
         expected_count = count_acknowledgements() + 100
         wait_until("acknowledgements", lambda: count_acknowledgements() > expected_count)
 
+    def test_name_without_an_address_stops_only_its_node(self) -> None:
+        config_file = self.directory / "unresolved.cfg"
+        config = (self.directory / "haproxy.cfg").read_text()
+        config_file.write_text(config.replace(self.hosts[0], "missing.invalid"))
+        command = [
+            "unshare",
+            "--map-root-user",
+            "--net",
+            "/usr/sbin/haproxy",
+            "-c",
+            "-f",
+            config_file,
+        ]
+        result = subprocess.run(command, capture_output=True, text=True)
+        self.assertEqual(result.returncode, 0, result.stderr)
+
     def test_dead_router_is_not_retried(self) -> None:
         self.start_cluster()
         wait_until("the router", lambda: self.request_status("/router-201/healthz") == 200)

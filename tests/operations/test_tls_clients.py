@@ -2,10 +2,12 @@
 
 import html
 import http.client
+import re
+import socket
 import ssl
 import subprocess
 
-from deployment import TIMEOUT_S, DeploymentTest
+from deployment import GATEWAYS, TIMEOUT_S, DeploymentTest, wait_until
 
 PATH = "/v1/openapi.json"
 CIPHER_SUITES = ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"]
@@ -30,6 +32,34 @@ class TlsClientTest(DeploymentTest):
         self.addCleanup(client.close)
         client.request("GET", PATH)
         return client.getresponse().read().decode()
+
+    def test_close_notify_is_answered(self) -> None:
+        self.generate_cluster()
+        self.start_node(GATEWAYS[0])
+        for version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
+            context = ssl.create_default_context(cafile=self.client_ca_file)
+            context.minimum_version = context.maximum_version = version
+            address = (self.hosts[0], 8443)
+            connection = wait_until("the gateway", lambda: socket.create_connection(address))
+            with context.wrap_socket(connection, server_hostname=self.hosts[0]) as session:
+                session.settimeout(TIMEOUT_S)
+                self.assertEqual(session.unwrap().recv(1), b"")
+
+    def test_upload_window_exceeds_one_read(self) -> None:
+        self.generate_cluster()
+        self.start_node(GATEWAYS[0])
+        address = (self.hosts[0], 8443)
+        with wait_until("the gateway", lambda: socket.create_connection(address)):
+            sockets = self.run_client("ss", "-Htnm", "src", f"{self.hosts[0]}:8443")
+        self.assertGreater(int(re.search(r"rb(\d+)", sockets)[1]), 2 * (32 << 10))
+
+    def test_router_lets_other_origins_read_its_status(self) -> None:
+        """A page's probe could not otherwise tell a router from a proxy's 503."""
+        self.generate_cluster()
+        self.start_cluster()
+        url = f"https://{self.hosts[0]}:8444/v1/view"
+        response = self.run_client("curl", "-si", "--cacert", self.client_ca_file, url)
+        self.assertIn("Access-Control-Allow-Origin: *", response)
 
     def test_clients_read_a_response_of_several_records(self) -> None:
         self.generate_cluster()

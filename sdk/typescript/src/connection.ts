@@ -22,6 +22,8 @@ const LINE_FEED = 10;
 const POLL_INTERVAL_MAX_MS = 1000;
 /** A larger gain of the wall clock on the monotonic clock means that the machine slept. */
 const CLOCK_JUMP_MIN_MS = 50;
+/** A hidden tab runs chained timers once per minute, but not one that a socket event has set. */
+const TIMER_DELAY_MAX_MS = 100;
 
 const decoder = new TextDecoder();
 
@@ -123,7 +125,7 @@ export class Connection {
     if (this.isClosed) {
       return;
     }
-    this.scheduleDispatch(this.wasm.exports.poll(this.client, now));
+    this.scheduleDispatch(this.wasm.exports.poll(this.client, now), now);
     this.takeEvents();
     for (let event; !this.isClosed && (event = this.events.shift());) {
       this.listener(event);
@@ -139,8 +141,8 @@ export class Connection {
   }
 
   /** Keeps an earlier timer, so that a deadline that recedes with every frame costs nothing. */
-  private scheduleDispatch(deadline: number): void {
-    if (deadline >= this.timerDeadline) {
+  private scheduleDispatch(deadline: number, now: number): void {
+    if (deadline >= this.timerDeadline && now < this.timerDeadline + TIMER_DELAY_MAX_MS) {
       return;
     }
     clearTimeout(this.timer);
@@ -200,6 +202,8 @@ export class Connection {
               this.socketError = createNetworkError(url, error);
             }
             exports.on_socket_closed(this.client, index, now);
+            // No later event may come to replace a timer that a hidden tab delays.
+            this.timerDeadline = Infinity;
           }),
       });
       this.sockets.set(index, socket);

@@ -49,8 +49,8 @@ export function openSocket(url: string, listener: SocketListener): Socket {
   };
   if (failedHosts.has(host)) {
     const { signal } = controller;
-    fetch(url.replace(/^ws/, "http"), { mode: "no-cors", cache: "no-store", signal })
-      // A proxy answers with 502 or 503 for a node that is down.
+    fetch(url.replace(/^ws/, "http"), { cache: "no-store", signal })
+      // A proxy answers with 502 or 503 for a node that is down; across origins, that is an error.
       .then(({ status }) => (status < 500 ? connect() : listener.onClose()))
       .catch(() => listener.onClose());
   } else {

@@ -15,7 +15,7 @@ namespace {
 constexpr double kHttpFileShare = 0.2;
 constexpr double kWebSocketFileShare = 0.7;
 /// Bounds the input that one client can deliver in one iteration of the event loop.
-constexpr size_t kReceiveBufferBytes = 32 << 10;
+constexpr uint32_t kReadSizeMax = 32 << 10;
 constexpr size_t kSendBufferBytes = 128 << 10;
 /// The start of a link whose "#" mail software has encoded.
 constexpr std::string_view kEncodedFragment = "/%23";
@@ -97,7 +97,7 @@ class Gateway::Implementation final : private HttpHandler {
   Result<void> listen() {
     return server_.listen(options_.listen_address, {.uses_tls = options_.uses_tls,
                                                     .send_buffer_bytes = kSendBufferBytes,
-                                                    .receive_buffer_bytes = kReceiveBufferBytes});
+                                                    .read_size_max = kReadSizeMax});
   }
 
  private:

@@ -36,7 +36,7 @@ TEST_F(ControlGroups, LowestLimitOfAnyAncestorApplies) {
   const ControlGroup group = load_group("0::/slice/node");
   EXPECT_EQ(group.get_cpu_quota(), 1.5);
   EXPECT_EQ(group.measure_memory_utilization(), 0.25);
-  write_file("slice/node/memory.stat", "anon 500");
+  write_file("slice/node/memory.stat", "anon 400\nfile 300\nsock 100");
   EXPECT_EQ(group.measure_memory_utilization(), 0.5);
 }
 
