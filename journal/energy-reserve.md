@@ -10,7 +10,7 @@ Closing joints in the step in which they open left 2 of 12 known seeds.
 
 The remainder is charged to a hashed reserve per body. The limit is 1/64 of the island's potential and spring energy and of what it
 has dissipated. Beyond it, the step's corrections are reverted: the island gets the poses to which its velocities alone lead, or else
-its start poses. Poses that would put a center into a body are rejected, and the gain then stays as a debt.
+its start poses. If another island has moved into those, its step is undone too.
 An edit, a force or a motor lifts the limit until the island has no open joint and no deep overlap, so a new joint still lifts its load.
 
 | Variant | Result |
@@ -20,3 +20,23 @@ An edit, a force or a motor lifts the limit until the island has no open joint a
 | A reserve per body | That seed (600247) and 411710 gain 1.3 and 1.2% |
 
 The guess that only linkages gain was wrong. In both seeds, the island has no joint, and the corrections of its contacts lift it.
+
+## Stalls
+
+An island that returned to its start poses repeated the same step: at least 4 of 18,000 struck linkages froze. After a revert, its
+constraints now only keep their errors constant, in the kernels and in the exact solver. Corrections resume at a multiple of 64 steps once
+the debt is repaid, or at once after an edit or under power. The period lets an island sleep between two attempts.
+
+| Remedy | Longest stall of six seeds, in 600 steps |
+|---|---|
+| None | 560 steps |
+| The exact solver suspends its corrections | 2, but 525 in a pile that the kernels solve (702520) |
+| The kernels solve the island | The same, and `SmallBodyOnLongLeversGainsEnergy` fails |
+| Both solvers suspend them, but the kernels' joints stay soft | 2; a joint of 420407 ends 2.2 cm open |
+| All constraints suspend them (chosen) | 2; that joint ends 1 mm open |
+
+Resuming after 32 steps despite a debt, and clearing the impulses at a second revert, changed nothing that mattered.
+The gap of 3.5 cm in 709310 was wrongly attributed to the bound. It opens later, with a positive reserve, when the linkage is part of a pile and its
+joints are soft: 7 of 2,400 seeds without any revert end with over 2 cm.
+
+No seed has had an obstacle in its start poses. With a revert forced in every seventh step, 15 of 2,400 had one, and no center entered a body.

@@ -4,7 +4,6 @@ Patches that have not passed the checks. Apply one with `git apply --3way`, and 
 
 | Patch | State |
 |---|---|
-| `stalled-islands` | Frees five of the six seeds of known issue E5. Fails `Approximation.SmallBodyOnLongLeversGainsEnergy` |
 | `projection-travel` | Limits how far a joint projection moves a body, because queries assume 2 m per step. No test shows the need |
 | `admission` | Admission queue, shedding and zone reserve. Passes 60 simulation seeds and `smoke`; other real-process suites have not run |
 | `slow-nodes` | Eviction of slow, lossy and flapping sequencers and routers. Unverified |

@@ -117,6 +117,7 @@ void reserve_body_arrays(State& state, uint32_t count) {
 /// Makes the next step delete the pairs of body `index`.
 void vacate_index(State& state, BodyIndex index) {
   state.soft_bodies.erase(index);
+  state.uncorrected_bodies.erase(index);
   if (state.properties[index].pair_count != 0) {
     state.vacated_indices.insert(index);
     state.has_obsolete_pairs = true;

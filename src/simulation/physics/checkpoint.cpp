@@ -16,9 +16,10 @@ namespace {
 constexpr int32_t kBoxReachMax = 40 * 64;
 /// Each coordinate of a pair's bodies differs by at most this much.
 constexpr Fixed kPairOffsetMax = to_fixed(450);
-/// Membership of State::unpaired_bodies and State::soft_bodies.
+/// Membership of State::unpaired_bodies, State::soft_bodies and State::uncorrected_bodies.
 constexpr uint8_t kUnpairedFlag = 1;
 constexpr uint8_t kSoftFlag = 2;
+constexpr uint8_t kUncorrectedFlag = 4;
 
 template <typename... Integers>
 void write_fields(ByteWriter& writer, Integers... values) {
@@ -81,7 +82,8 @@ void write_body_variables(ByteWriter& writer, const State& state, BodyIndex inde
                static_cast<int16_t>(box.min_y), static_cast<int16_t>(box.max_x),
                static_cast<int16_t>(box.max_y), state.properties[index].next_in_island,
                static_cast<uint8_t>((state.unpaired_bodies.contains(index) ? kUnpairedFlag : 0) |
-                                    (state.soft_bodies.contains(index) ? kSoftFlag : 0)));
+                                    (state.soft_bodies.contains(index) ? kSoftFlag : 0) |
+(state.uncorrected_bodies.contains(index) ? kUncorrectedFlag : 0)));
   write_fields(writer, activity.strict_rest_step_count, activity.negligible_speed);
   writer.write(state.properties[index].energy_surplus);
   writer.write(state.properties[index].energy_reserve);
@@ -110,6 +112,9 @@ Result<void> read_body_variables(ByteReader& reader, EngineVersion version, Stat
   }
   if ((flags & kSoftFlag) != 0) {
     state.soft_bodies.insert(index);
+  }
+  if (version != 3 && (flags & kUncorrectedFlag) != 0) {
+    state.uncorrected_bodies.insert(index);
   }
   read_fields(reader, activity.strict_rest_step_count, activity.negligible_speed);
   const int64_t surplus = state.properties[index].energy_surplus =

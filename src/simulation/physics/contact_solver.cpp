@@ -76,12 +76,15 @@ struct BatchWarmStarter {
 
 /// Returns the impulse that `point` needs if the other point's impulse does not change.
 template <SolverPass kPass>
-HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVector velocity) {
-  // A gap may close within this substep. An overlap acts as a stiff, overdamped spring.
+HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVector velocity,
+IntVector compliance) {
+  // A gap may close within this substep. An overlap acts as a stiff, overdamped spring,
+  // unless `compliance` is zero. Any other value exceeds kPushSpeedMax.
+  static_assert(kUnitOne / kStiffnessFactorMax > kPushSpeedMax);
   IntVector bias = clamp(point.separation, 0, kGapSpeedMax);
   if constexpr (kPass == SolverPass::kPush) {
     bias = bias + clamp(shift_right<4>(point.separation) + shift_right<6>(point.separation),
-                        -kPushSpeedMax, 0);
+                        -min(compliance, kPushSpeedMax), 0);
   }
   return point.impulse - scale(velocity + bias, point.mass);
 }
@@ -108,7 +111,7 @@ HWY_INLINE void solve_normals(ContactBatch<kPointCount>& batch,
                               IntVector (&changes)[kPointCount]) {
   IntVector needed_impulses[kPointCount];
   for (int index = 0; index < kPointCount; ++index) {
-    needed_impulses[index] = compute_needed_impulse<kPass>(batch.points[index], velocities[index]);
+    needed_impulses[index] = compute_needed_impulse<kPass>(batch.points[index], velocities[index], batch.compliance);
   }
   const auto& first = batch.points[0];
   changes[0] = limit_impulse<kPass>(first, needed_impulses[0], batch) - first.impulse;

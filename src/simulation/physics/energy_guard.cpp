@@ -145,8 +145,9 @@ BodyPath get_path(const State& state, const Workspace& workspace, BodyIndex inde
                      : Pose{body.transform.position, body.motion.angle}};
 }
 
-/// Returns true if the present poses of `bodies` violate what MotionClamp has established.
-bool has_center_entry(const State& state, const Workspace& workspace, IndexRange bodies) {
+/// Returns a body with which the present poses of `bodies` violate what MotionClamp has established.
+std::optional<BodyIndex> find_obstacle(const State& state, const Workspace& workspace, IndexRange bodies) {
+  std::optional<BodyIndex> obstacle;
   for (const BodyIndex index : bodies) {
     const BodyPath path = get_path(state, workspace, index);
     const Box& swept = state.bounds[index].box;
@@ -159,11 +160,14 @@ bool has_center_entry(const State& state, const Workspace& workspace, IndexRange
           (find_center_entry(state, path, neighbor_path) ||
            (state.properties[neighbor].type == BodyType::kDynamic &&
             find_center_entry(state, neighbor_path, path)))) {
-        return true;
+        // The order of the query's results depends on distant bodies.
+        if (!obstacle || state.properties[neighbor].id < state.properties[*obstacle].id) {
+          obstacle = neighbor;
+        }
       }
     }
   }
-  return false;
+  return obstacle;
 }
 
 }  // namespace
@@ -394,12 +398,48 @@ bool EnergyGuard::check_island(State& state, Workspace& workspace, const Island&
   return true;
 }
 
+void EnergyGuard::save_solved_bodies(const State& state, IndexRange bodies) {
+  for (const BodyIndex index : bodies) {
+    solved_bodies_.emplace_back(index, state.bodies[index]);
+  }
+}
+
+bool EnergyGuard::revert_obstacles(State& state, const Workspace& workspace, const Island& island) {
+  const IslandTable& table = workspace.island_table;
+  std::vector<const Island*> islands{&island};
+  for (size_t position = 0; position < islands.size(); ++position) {
+    while (const std::optional<BodyIndex> obstacle =
+               find_obstacle(state, workspace, table.get_bodies(*islands[position]))) {
+      const Island* const added = &table.get_island(table.get_root(*obstacle));
+      if (state.properties[*obstacle].type != BodyType::kDynamic || !state.awake_bodies.contains(*obstacle) || std::ranges::find(islands, added) != islands.end()) {
+        return false;
+      }
+      islands.push_back(added);
+      const IndexRange bodies = table.get_bodies(*islands.back());
+      save_solved_bodies(state, bodies);
+      for (const BodyIndex index : bodies) {
+        Body& body = state.bodies[index];
+        body.motion = starts_[index].motion;
+        displace_body(workspace.start_poses[index], {}, body);
+      }
+    }
+  }
+  for (const Island* obstacle : std::span(islands).subspan(1)) {
+    if ((obstacle->contacts.count | obstacle->joints.count) != 0 && can_store_energy(state, *obstacle)) {
+    for (const BodyIndex index : table.get_bodies(*obstacle)) {
+        state.properties[index].energy_surplus = accounts_[index].surplus;
+        state.properties[index].energy_reserve = accounts_[index].reserve;
+      }
+    }
+  }
+  return true;
+}
+
 void EnergyGuard::revert_corrections(State& state, Workspace& workspace, const Island& island) {
   const IndexRange bodies = workspace.island_table.get_bodies(island);
+  suspend_corrections(state, bodies);
   solved_bodies_.clear();
-  for (const BodyIndex index : bodies) {
-    solved_bodies_.push_back(state.bodies[index]);
-  }
+  save_solved_bodies(state, bodies);
   // The relaxation has removed the corrections from the velocities.
   for (const int substep_count : {kSubstepCount, 0}) {
     for (const BodyIndex index : bodies) {
@@ -412,14 +452,15 @@ void EnergyGuard::revert_corrections(State& state, Workspace& workspace, const I
                      integrate(start.spin, end.spin)},
                     state.bodies[index]);
     }
-    if (!has_center_entry(state, workspace, bodies) && check_island(state, workspace, island)) {
+    if (!find_obstacle(state, workspace, bodies) && check_island(state, workspace, island)) {
       return;
     }
   }
-  // A body of another island is in the way. The island repays the debt before any further gain.
-  const Body* solved_body = solved_bodies_.data();
-  for (const BodyIndex index : bodies) {
-    state.bodies[index] = *solved_body++;
+  if (!revert_obstacles(state, workspace, island)) {
+    // A kinematic body has moved into the start poses, so it powers the step.
+    for (const auto& [index, body] : solved_bodies_) {
+      state.bodies[index] = body;
+    }
   }
   check_island(state, workspace, island, /*may_overdraw=*/true);
 }
@@ -427,7 +468,13 @@ void EnergyGuard::revert_corrections(State& state, Workspace& workspace, const I
 void EnergyGuard::limit_gains(State& state, Workspace& workspace) {
   const IslandTable& table = workspace.island_table;
   for (const uint16_t root : table.get_roots()) {
-    if (const Island& island = table.get_island(root); !check_island(state, workspace, island))
+    const Island& island = table.get_island(root);
+    if (can_store_energy(state, island)) {
+      for (const BodyIndex index : table.get_bodies(island)) {
+        accounts_[index] = {state.properties[index].energy_surplus, state.properties[index].energy_reserve};
+      }
+    }
+    if (!check_island(state, workspace, island))
         [[unlikely]] {
       uint16_t& first_index = overdrawn_indices_.emplace_back(root);
       for (const uint16_t index : table.get_bodies(island)) {

@@ -12,6 +12,9 @@ namespace {
 /// In m or rad.
 constexpr Fixed kSettledJointErrorMax = to_fixed(0.002);
 constexpr Fixed kSettledOverlapMax = to_fixed(0.01);
+/// Steps between two attempts to resume suspended corrections. An attempt that is reverted resets
+/// the rest counts, so an island must be able to come to rest and sleep between two.
+constexpr uint64_t kResumptionPeriod = 64;
 
 bool is_joint_closed(const State& state, const Joint& joint) {
   const JointDefinition& definition = joint.definition;
@@ -122,6 +125,22 @@ void charge_energy_reserves(State& state, const Workspace& workspace, const Isla
   set_energy_reserves(
       state, workspace, island,
       static_cast<int64_t>(std::clamp<Int128>(sum / mass, -kEnergySurplusMax, kEnergySurplusMax)));
+}
+
+void suspend_corrections(State& state, IndexRange bodies) {
+  for (const BodyIndex index : bodies) {
+    state.uncorrected_bodies.insert(index);
+  }
+}
+
+void resume_corrections(State& state) {
+  state.uncorrected_bodies.for_each([&](BodyIndex index) {
+    const int64_t reserve = state.properties[index].energy_reserve;
+    if (state.awake_bodies.contains(index) &&
+        (reserve > kEnergySurplusMax || (state.step_count % kResumptionPeriod == 0 && reserve >= 0))) {
+      state.uncorrected_bodies.erase(index);
+    }
+  });
 }
 
 Int128 compute_potential_energy(const State& state, IndexRange bodies) {

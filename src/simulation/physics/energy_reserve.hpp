@@ -39,6 +39,19 @@ void activate_energy_reserves(State& state, const Workspace& workspace);
 void charge_energy_reserves(State& state, const Workspace& workspace, const Island& island,
                             Int128 gain);
 
+/// Adds `bodies`, whose corrections would have overdrawn their reserves, to
+/// State::uncorrected_bodies. They would otherwise repeat the same step indefinitely.
+void suspend_corrections(State& state, IndexRange bodies);
+
+/// Removes the awake bodies whose corrections are affordable again from State::uncorrected_bodies.
+void resume_corrections(State& state);
+
+/// Returns true if a constraint between the two bodies only keeps its position error constant.
+[[nodiscard]] inline bool are_corrections_suspended(const State& state, BodyIndex index_a,
+                                                    BodyIndex index_b) {
+  return state.uncorrected_bodies.contains(index_a) || state.uncorrected_bodies.contains(index_b);
+}
+
 /// Returns the island's potential energy above the origin, or above its lowest body if that is
 /// lower.
 [[nodiscard]] Int128 compute_potential_energy(const State& state, IndexRange bodies);

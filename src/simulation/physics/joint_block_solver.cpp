@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/joint_solver.hpp"
 #include "simulation/physics/method_selector.hpp"
 
@@ -116,12 +117,14 @@ void JointBlockSolver::solve_block(const State& state, Workspace& workspace,
     if (!can_be_rigid(state, joint_index, joint)) {
       continue;
     }
-    for (const BodyIndex index : state.joints[joint_index].body_indices) {
+    const auto [index_a, index_b] = state.joints[joint_index].body_indices;
+    const bool is_corrected = corrects_errors && !are_corrections_suspended(state, index_a, index_b);
+    for (const BodyIndex index : {index_a, index_b}) {
       solver.set_velocity(index, workspace.solver_bodies[index].velocity);
     }
     for (uint16_t row_index = 0; const SourceRow& row : joint.get_rows()) {
       sources_.push_back({joint_index, row_index++});
-      equations_.push_back(make_equation(row, corrects_errors));
+      equations_.push_back(make_equation(row, is_corrected));
     }
   }
   int64_t budget = kBlockBudgetPerRow * std::ssize(equations_);

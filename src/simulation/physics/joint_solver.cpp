@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/joints.hpp"
 #include "simulation/physics/simd_targets.hpp"
 
@@ -52,6 +53,11 @@ int32_t compute_stability_margin(const State& state, const Joint& joint) {
 }
 
 const Softness& select_softness(const State& state, const Joint& joint) {
+  static constexpr Softness kUncorrectedSoftness{.retention = kUnitOne};
+  if (!state.uncorrected_bodies.is_empty() && joint.definition.type != JointType::kSpring &&
+      are_corrections_suspended(state, joint.body_indices[0], joint.body_indices[1])) {
+    return kUncorrectedSoftness;
+  }
   return compute_stability_margin(state, joint) > 0 ? joint.constants.exact_softness
                                                     : joint.constants.softness;
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "simulation/physics/bodies.hpp"
+#include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/joint_solver.hpp"
 
 namespace tickarena::physics {
@@ -349,6 +350,10 @@ class MechanismIntegrator {
     if (is_unilateral(row.source.kind) && speed > 0) {
       return speed << halving_count_;
     }
+    if (const auto [index_a, index_b] = row.source.constraint.body_indices;
+        has_uncorrected_bodies_ && are_corrections_suspended(state_, index_a, index_b)) {
+      return 0;
+    }
     if (row.keeps_soft_overlap) {
       return clamp_magnitude(-limit_stack_correction(row, -speed / 16), kCorrectionSpeedMax);
     }
@@ -615,6 +620,7 @@ class MechanismIntegrator {
   int32_t time_ = 0;
   /// Newton's method has failed to converge in this substep.
   bool is_jammed_ = false;
+  bool has_uncorrected_bodies_ = !state_.uncorrected_bodies.is_empty();
   int64_t reserved_interval_count_ = std::ranges::any_of(view_.rows, &MechanismRow::is_contact)
                                          ? kReservedContactIntervalCount
                                          : kReservedIntervalCount;

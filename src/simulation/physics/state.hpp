@@ -264,6 +264,8 @@ struct alignas(64) State {
   /// Bodies that lay in a pile at an upgrade from engine version 1 or 2, and have been slow
   /// since. Their overlaps are those of soft contacts, so stiff ones would lift the pile.
   BodySet soft_bodies;
+  /// Bodies whose contacts and joints do not correct position errors; see energy_reserve.hpp.
+  BodySet uncorrected_bodies;
   /// Derived.
   JointSet awake_joints;
 };

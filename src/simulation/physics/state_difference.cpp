@@ -44,6 +44,7 @@ std::optional<std::string> compare_bodies(const State& left, const State& right)
           list("is_unpaired", state.unpaired_bodies.contains(index));
           list("is_vacated", state.vacated_indices.contains(index));
           list("is_soft", state.soft_bodies.contains(index));
+          list("is_uncorrected", state.uncorrected_bodies.contains(index));
         });
     if (difference) {
       return fmt::format("body_id={}: {}", left.properties[index].id, *difference);

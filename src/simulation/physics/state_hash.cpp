@@ -17,6 +17,7 @@ enum class Domain : uint8_t {
   kUnpairedBody,
   kVacatedIndex,
   kSoftBody,
+  kUncorrectedBody,
 };
 
 constexpr auto kMultipliers = [] {
@@ -117,6 +118,8 @@ uint64_t hash_state(const State& state) {
       [&](BodyIndex index) { hash += FieldHasher(Domain::kVacatedIndex, index).get_hash(); });
   state.soft_bodies.for_each(
       [&](BodyIndex index) { hash += FieldHasher(Domain::kSoftBody, index).get_hash(); });
+  state.uncorrected_bodies.for_each(
+      [&](BodyIndex index) { hash += FieldHasher(Domain::kUncorrectedBody, index).get_hash(); });
   static_assert(std::has_unique_object_representations_v<Pair>);
   for (const PairList& list : state.pair_lists) {
     if (!list.pairs.empty()) {

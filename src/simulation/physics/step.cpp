@@ -3,6 +3,7 @@
 #include "simulation/physics/contact_solver.hpp"
 #include "simulation/physics/departures.hpp"
 #include "simulation/physics/energy_limiter.hpp"
+#include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/engine.hpp"
 #include "simulation/physics/integrator.hpp"
 #include "simulation/physics/joint_solver.hpp"
@@ -158,6 +159,7 @@ void Engine::step() {
   Workspace& workspace = get_thread_workspace();
   list_awake_bodies(state);
   update_soft_bodies(state);
+  resume_corrections(state);
   refit_boxes(state);
   state.tree.rebuild_if_degraded(BoxTree::Usage::kStep);
   build_contact_graph(state, workspace);

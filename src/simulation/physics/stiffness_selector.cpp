@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "simulation/physics/accuracy.hpp"
+#include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
@@ -80,10 +81,14 @@ inline StiffnessSelector::Stiffness StiffnessSelector::select_contact_stiffness(
     const State& state, ContactGraph::Contact contact, const Island& island, Stiffness stiffness) {
   // Joints have one iteration per pass, so a contact with more would pull them apart.
   if (island.joints.count != 0 && has_jointed_body(state, contact)) {
-    return {};
+    stiffness = {};
   }
   if (!state.soft_bodies.is_empty() && has_soft_overlap(state, contact)) {
     stiffness.compliance = kUnitOne;
+  }
+  if (!state.uncorrected_bodies.is_empty() &&
+      are_corrections_suspended(state, contact.index_a, contact.index_b)) {
+    stiffness.compliance = 0;
   }
   return stiffness;
 }
@@ -100,7 +105,7 @@ std::span<const uint16_t> StiffnessSelector::select_factors(const State& state,
     for (const uint16_t root : table.get_roots()) {
       const Island& island = table.get_island(root);
       if (const Stiffness stiffness = select_island_stiffness(state, island);
-          stiffness.iteration_count > 1) {
+          stiffness.iteration_count > 1 || !state.uncorrected_bodies.is_empty()) {
         for (const uint32_t index : table.get_contacts(island)) {
           contacts_[index] = select_contact_stiffness(state, contacts[index], island, stiffness);
         }

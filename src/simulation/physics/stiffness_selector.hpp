@@ -34,7 +34,8 @@ class StiffnessSelector {
   /// Selects the factor of a contact again, after its island has changed.
   void update_factor(const State& state, const Workspace& workspace, uint32_t contact_index);
 
-  /// Returns the Q1.30 inverse of the contact's factor.
+  /// Returns the Q1.30 inverse of the contact's factor, or zero for a contact that neither yields
+  /// nor removes its overlap.
   [[nodiscard]] int32_t get_compliance(uint32_t contact_index) const {
     return contacts_[contact_index].compliance;
   }
