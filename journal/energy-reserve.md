@@ -39,4 +39,8 @@ Resuming after 32 steps despite a debt, and clearing the impulses at a second re
 The gap of 3.5 cm in 709310 was wrongly attributed to the bound. It opens later, with a positive reserve, when the linkage is part of a pile and its
 joints are soft: 7 of 2,400 seeds without any revert end with over 2 cm.
 
+One of 6,000 fresh seeds (1002239) still stalled, for another reason. A stiff spring on a long lever of a small body was softened for
+stability, here about a hundredfold, while the guard counted its nominal energy. Each step that stretched it was a gain, so the guard first
+braked the load and then froze it. Such a spring now keeps its stiffness and gets damping instead. The longest stall of those seeds is then 2 steps.
+
 No seed has had an obstacle in its start poses. With a revert forced in every seventh step, 15 of 2,400 had one, and no center entered a body.

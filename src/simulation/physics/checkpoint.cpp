@@ -76,14 +76,15 @@ Result<void> read_id_table(ByteReader& reader, IdTable<Id, kCapacity>& table) {
 void write_body_variables(ByteWriter& writer, const State& state, BodyIndex index) {
   const Activity& activity = state.bodies[index].activity;
   const Box& box = state.bounds[index].box;
-  write_fields(writer, state.bodies[index].motion.spin, activity.velocity_change.x,
-               activity.velocity_change.y, activity.spin_change,
-               static_cast<uint8_t>(activity.rest_step_count), static_cast<int16_t>(box.min_x),
-               static_cast<int16_t>(box.min_y), static_cast<int16_t>(box.max_x),
-               static_cast<int16_t>(box.max_y), state.properties[index].next_in_island,
-               static_cast<uint8_t>((state.unpaired_bodies.contains(index) ? kUnpairedFlag : 0) |
-                                    (state.soft_bodies.contains(index) ? kSoftFlag : 0) |
-(state.uncorrected_bodies.contains(index) ? kUncorrectedFlag : 0)));
+  write_fields(
+      writer, state.bodies[index].motion.spin, activity.velocity_change.x,
+      activity.velocity_change.y, activity.spin_change,
+      static_cast<uint8_t>(activity.rest_step_count), static_cast<int16_t>(box.min_x),
+      static_cast<int16_t>(box.min_y), static_cast<int16_t>(box.max_x),
+      static_cast<int16_t>(box.max_y), state.properties[index].next_in_island,
+      static_cast<uint8_t>((state.unpaired_bodies.contains(index) ? kUnpairedFlag : 0) |
+                           (state.soft_bodies.contains(index) ? kSoftFlag : 0) |
+                           (state.uncorrected_bodies.contains(index) ? kUncorrectedFlag : 0)));
   write_fields(writer, activity.strict_rest_step_count, activity.negligible_speed);
   writer.write(state.properties[index].energy_surplus);
   writer.write(state.properties[index].energy_reserve);

@@ -77,7 +77,7 @@ struct BatchWarmStarter {
 /// Returns the impulse that `point` needs if the other point's impulse does not change.
 template <SolverPass kPass>
 HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVector velocity,
-IntVector compliance) {
+                                            IntVector compliance) {
   // A gap may close within this substep. An overlap acts as a stiff, overdamped spring,
   // unless `compliance` is zero. Any other value exceeds kPushSpeedMax.
   static_assert(kUnitOne / kStiffnessFactorMax > kPushSpeedMax);
@@ -111,7 +111,8 @@ HWY_INLINE void solve_normals(ContactBatch<kPointCount>& batch,
                               IntVector (&changes)[kPointCount]) {
   IntVector needed_impulses[kPointCount];
   for (int index = 0; index < kPointCount; ++index) {
-    needed_impulses[index] = compute_needed_impulse<kPass>(batch.points[index], velocities[index], batch.compliance);
+    needed_impulses[index] =
+        compute_needed_impulse<kPass>(batch.points[index], velocities[index], batch.compliance);
   }
   const auto& first = batch.points[0];
   changes[0] = limit_impulse<kPass>(first, needed_impulses[0], batch) - first.impulse;

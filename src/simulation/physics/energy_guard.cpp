@@ -145,8 +145,10 @@ BodyPath get_path(const State& state, const Workspace& workspace, BodyIndex inde
                      : Pose{body.transform.position, body.motion.angle}};
 }
 
-/// Returns a body with which the present poses of `bodies` violate what MotionClamp has established.
-std::optional<BodyIndex> find_obstacle(const State& state, const Workspace& workspace, IndexRange bodies) {
+/// Returns a body with which the present poses of `bodies` violate what MotionClamp has
+/// established.
+std::optional<BodyIndex> find_obstacle(const State& state, const Workspace& workspace,
+                                       IndexRange bodies) {
   std::optional<BodyIndex> obstacle;
   for (const BodyIndex index : bodies) {
     const BodyPath path = get_path(state, workspace, index);
@@ -411,7 +413,9 @@ bool EnergyGuard::revert_obstacles(State& state, const Workspace& workspace, con
     while (const std::optional<BodyIndex> obstacle =
                find_obstacle(state, workspace, table.get_bodies(*islands[position]))) {
       const Island* const added = &table.get_island(table.get_root(*obstacle));
-      if (state.properties[*obstacle].type != BodyType::kDynamic || !state.awake_bodies.contains(*obstacle) || std::ranges::find(islands, added) != islands.end()) {
+      if (state.properties[*obstacle].type != BodyType::kDynamic ||
+          !state.awake_bodies.contains(*obstacle) ||
+          std::ranges::find(islands, added) != islands.end()) {
         return false;
       }
       islands.push_back(added);
@@ -425,8 +429,9 @@ bool EnergyGuard::revert_obstacles(State& state, const Workspace& workspace, con
     }
   }
   for (const Island* obstacle : std::span(islands).subspan(1)) {
-    if ((obstacle->contacts.count | obstacle->joints.count) != 0 && can_store_energy(state, *obstacle)) {
-    for (const BodyIndex index : table.get_bodies(*obstacle)) {
+    if ((obstacle->contacts.count | obstacle->joints.count) != 0 &&
+        can_store_energy(state, *obstacle)) {
+      for (const BodyIndex index : table.get_bodies(*obstacle)) {
         state.properties[index].energy_surplus = accounts_[index].surplus;
         state.properties[index].energy_reserve = accounts_[index].reserve;
       }
@@ -471,11 +476,11 @@ void EnergyGuard::limit_gains(State& state, Workspace& workspace) {
     const Island& island = table.get_island(root);
     if (can_store_energy(state, island)) {
       for (const BodyIndex index : table.get_bodies(island)) {
-        accounts_[index] = {state.properties[index].energy_surplus, state.properties[index].energy_reserve};
+        accounts_[index] = {state.properties[index].energy_surplus,
+                            state.properties[index].energy_reserve};
       }
     }
-    if (!check_island(state, workspace, island))
-        [[unlikely]] {
+    if (!check_island(state, workspace, island)) [[unlikely]] {
       uint16_t& first_index = overdrawn_indices_.emplace_back(root);
       for (const uint16_t index : table.get_bodies(island)) {
         if (state.properties[index].id < state.properties[first_index].id) {

@@ -137,7 +137,8 @@ void resume_corrections(State& state) {
   state.uncorrected_bodies.for_each([&](BodyIndex index) {
     const int64_t reserve = state.properties[index].energy_reserve;
     if (state.awake_bodies.contains(index) &&
-        (reserve > kEnergySurplusMax || (state.step_count % kResumptionPeriod == 0 && reserve >= 0))) {
+        (reserve > kEnergySurplusMax ||
+         (state.step_count % kResumptionPeriod == 0 && reserve >= 0))) {
       state.uncorrected_bodies.erase(index);
     }
   });

@@ -118,7 +118,8 @@ void JointBlockSolver::solve_block(const State& state, Workspace& workspace,
       continue;
     }
     const auto [index_a, index_b] = state.joints[joint_index].body_indices;
-    const bool is_corrected = corrects_errors && !are_corrections_suspended(state, index_a, index_b);
+    const bool is_corrected =
+        corrects_errors && !are_corrections_suspended(state, index_a, index_b);
     for (const BodyIndex index : {index_a, index_b}) {
       solver.set_velocity(index, workspace.solver_bodies[index].velocity);
     }

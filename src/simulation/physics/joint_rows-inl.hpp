@@ -51,6 +51,8 @@ struct JointBatch {
   IntVector share_a, share_root_a, share_root_b;
   IntVector is_axis_on_b, is_spring, length;
   IntVector retention, stiffness, stability_margin;
+  /// Zero, unless its levers would make a spring unstable; see compute_levered_softness().
+  IntVector excess_lever_factor;
   /// What the next warm start has to add.
   Wrench pending_wrench;
   /// JointErrors::start.
@@ -151,8 +153,9 @@ inline void set_distance_row(JointBatch& batch, const JointRow& raw_row) {
                           scale(raw_row.arm_b, kUnitOne - batch.share_a) * raw_row.arm_b,
                       kJacobianMax);
   IntVector& error = batch.rows[0].error;
-  error = multiply_clamped(error, max(min(square_length, batch.stability_margin), kFixedOne),
-                           kJointErrorMax);
+  const IntVector factor = select(batch.is_spring > 0, square_length, kFixedOne);
+  error = multiply_clamped(error, factor, kJointErrorMax);
+  batch.excess_lever_factor = select(factor > max(batch.stability_margin, kFixedOne), factor, 0);
 }
 
 /// `raw_row` measures the joint's free coordinate.

@@ -86,7 +86,7 @@ void load_constants(JointBatch& batch, const State& state) {
   batch.is_axis_on_b = TICKARENA_GATHER(joint.constants.is_axis_on_b);
   batch.retention = TICKARENA_GATHER(select_softness(state, joint).retention);
   batch.stiffness = TICKARENA_GATHER(select_softness(state, joint).stiffness);
-  batch.is_spring = batch.length = 0;
+  batch.is_spring = batch.length = batch.excess_lever_factor = 0;
   if (batch.layout.type == JointType::kDistance) {
     batch.is_spring = TICKARENA_GATHER(joint.definition.type == JointType::kSpring);
     batch.stability_margin = TICKARENA_GATHER(compute_stability_margin(state, joint) * kFixedOne);
@@ -152,6 +152,31 @@ HWY_INLINE void apply_wrench(const Wrench& wrench, IntVector share_a, RowVectors
        clamp_magnitude(b.z + wrench.spin_b, kSolverSpeedMax), 0};
 }
 
+struct SoftnessVector {
+  IntVector retention, stiffness;
+};
+
+/// Returns the softness for the present levers.
+HWY_INLINE SoftnessVector compute_present_softness(const JointBatch& batch) {
+  uint32_t bits = get_lane_bits(batch.excess_lever_factor > 0);
+  if (bits == 0) {
+    return {batch.retention, batch.stiffness};
+  }
+  int32_t retentions[kLaneCount];
+  int32_t stiffnesses[kLaneCount];
+  store_lanes(batch.retention, retentions);
+  store_lanes(batch.stiffness, stiffnesses);
+  for (; bits != 0; bits &= bits - 1) {
+    const uint32_t lane = std::countr_zero(bits);
+    const Softness softness =
+        compute_levered_softness(batch.joints[lane]->definition,
+                                 get_lane(batch.excess_lever_factor, lane), /*is_midpoint=*/false);
+    retentions[lane] = softness.retention;
+    stiffnesses[lane] = softness.stiffness;
+  }
+  return {load_lanes(retentions), load_lanes(stiffnesses)};
+}
+
 /// Returns the accumulated impulse that row `index` needs at `velocity`.
 HWY_INLINE IntVector solve_row(const JointBatch& batch, uint32_t index, IntVector velocity,
                                SolverPass pass) {
@@ -165,9 +190,9 @@ HWY_INLINE IntVector solve_row(const JointBatch& batch, uint32_t index, IntVecto
   if (pass == SolverPass::kPush) {
     const IntVector corrected_error =
         select(is_spring, error, clamp_magnitude(error, kCorrectedErrorMax));
-    impulse = scale(rigid_impulse, batch.retention) -
-              round_shift_clamped<kStiffnessFractionBits>(corrected_error * batch.stiffness,
-                                                          kRowSpeedMax);
+    const auto [retention, stiffness] = compute_present_softness(batch);
+    impulse = scale(rigid_impulse, retention) - round_shift_clamped<kStiffnessFractionBits>(
+                                                    corrected_error * stiffness, kRowSpeedMax);
   }
   if (index < batch.rigid_row_count) {
     return clamp_magnitude(impulse, kJointImpulseMax);
@@ -316,6 +341,11 @@ void export_joint_lane(Workspace& workspace, uint32_t joint_index, JointRows& jo
       source.is_implicit = read(batch.stability_margin) == 0;
       const JointConstants& constants = batch.joints[lane]->constants;
       source.softness = source.is_implicit ? constants.midpoint_softness : constants.exact_softness;
+      if (const Fixed factor = read(batch.excess_lever_factor); factor != 0) {
+        source.is_implicit = true;
+        source.softness =
+            compute_levered_softness(batch.joints[lane]->definition, factor, /*is_midpoint=*/true);
+      }
     }
   }
 }

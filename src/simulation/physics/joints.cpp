@@ -165,6 +165,15 @@ void unlink_joint(State& state, uint32_t joint_index, int side) {
 
 }  // namespace
 
+Softness compute_levered_softness(const JointDefinition& definition, Fixed lever_factor,
+                                  bool is_midpoint) {
+  const int64_t phase = compute_phase(definition.frequency);
+  const int64_t stable_damping = phase * lever_factor / (2 * kFixedOne);
+  return compute_softness(
+      phase, std::max(convert_damping_ratio(definition.damping_ratio), stable_damping) +
+                 (is_midpoint ? stable_damping : 0));
+}
+
 Fixed compute_held_length(const State& state, const Joint& joint) {
   const JointDefinition& definition = joint.definition;
   const auto [index_a, index_b] = joint.body_indices;

@@ -32,4 +32,9 @@ void for_each_joint(const State& state, BodyIndex index, const Visitor& visit) {
 /// its bodies must be too.
 void register_joint(State& state, uint32_t joint_index, const Joint& joint);
 
+/// Returns the softness of a spring whose anchors yield `lever_factor` times as much as its bodies'
+/// centers, with the least damping that is stable. `is_midpoint` selects it for MechanismSolver.
+[[nodiscard]] Softness compute_levered_softness(const JointDefinition& definition,
+                                                Fixed lever_factor, bool is_midpoint);
+
 }  // namespace tickarena::physics

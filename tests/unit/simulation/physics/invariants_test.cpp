@@ -68,7 +68,7 @@ TEST(Invariants, HoldWhenCorrectionsDoMoreWorkThanTheKineticEnergy) {
 }
 
 TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
-  run_trials(0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310}, [](Trial& trial) {
+  run_trials(0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310, 1'002'239}, [](Trial& trial) {
     RandomScene scene(trial, 30);
     add_struck_linkage(scene, trial);
     scene.add_static_bodies();
@@ -84,7 +84,8 @@ TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
       int stalled_body_count = 0;
       for (BodyIndex index = 0; index < positions.size(); ++index) {
         const BodyState body = engine.get_body_state(index);
-        const bool is_unmoved = std::exchange(positions[index], body.pose.position) == body.pose.position;
+        const bool is_unmoved =
+            std::exchange(positions[index], body.pose.position) == body.pose.position;
         stalled_body_count += body.is_awake && is_unmoved ? 1 : 0;
       }
       stalled_step_count = stalled_body_count >= 10 ? stalled_step_count + 1 : 0;
@@ -94,6 +95,25 @@ TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
     trial.expect_below("stalled_step_count", stalled_step_count_max, kRestStepCount + 5);
     trial.expect_below("energy_gain", checker.get_energy_gain(), kEnergyGainMax);
   });
+}
+
+TEST(Invariants, StiffSpringOnALongLeverLetsItsLoadSwing) {
+  TestWorld world(kSideView);
+  const BodyIndex base = world.add_wall(make_ball(0.05), 0, 5);
+  const BodyIndex hub = world.add_body({.shape = make_ball(0.05), .position = to_fixed(1, 4.5)});
+  const BodyIndex load = world.add_body({.shape = make_ball(0.2), .position = to_fixed(2, 5)});
+  world.add_joint(base, hub,
+                  {.type = JointType::kSpring,
+                   .anchor_b = to_fixed(0, 0.5),
+                   .length = to_fixed(1),
+                   .frequency = to_fixed(28),
+                   .damping_ratio = to_fixed(1)});
+  world.add_joint(
+      hub, load,
+      {.type = JointType::kRevolute, .anchor_a = to_fixed(0, 0.5), .anchor_b = to_fixed(-1, 0)});
+  world.run_for(1);
+  // A pendulum of 2 m passes its lowest point after 0.83 s.
+  EXPECT_LT(world.get_sample(load).x, 0);
 }
 
 TEST(Invariants, EnergyLimitLetsANewJointLiftItsLoad) {
