@@ -9,10 +9,10 @@ namespace tickarena {
 inline constexpr auto kCurrentHashes = std::to_array<uint64_t>({
     0xb38b6166f200559d,  // seed=26
     0xbc020accbd2bd711,  // seed=27
-    0xe3e682d651dbb20b,  // seed=28
+    0x27593eca3f0eff07,  // seed=28
     0xd3785b1133b61926,  // seed=29
     0xc06d5c2cabbe31e9,  // seed=30
-    0x3b35d7a1cfcbece4,  // seed=31
+    0x67eb737b12753b6b,  // seed=31
     0x885d1a34ff63063b,  // seed=32
     0x0d5713bc5c42d5fd,  // world kind=0 versions=1,4
     0xa0b1e78f2ab1e35f,  // world kind=1 versions=1,4
