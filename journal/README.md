@@ -109,6 +109,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [load-benchmark](load-benchmark.md): a benchmark that checks the promises while it times them.
 - [benchmark-blind-spots](benchmark-blind-spots.md): five checks that could not fail, and a lossy link under real TCP.
 - [engine-upgrades](engine-upgrades.md): changing an arena's engine version; scenes, simulated time and lesson commands.
+- [beginners-api](beginners-api.md): moves that are exact at any lag, the offline simulation, and Python without `await`.
 - [baseline](baseline.md): the commit against which later work is measured.
 - [release-measurements](release-measurements.md): the release against the baseline, run by run.
 - [faults-on-separate-machines](faults-on-separate-machines.md): power loss and partitions on real hosts.

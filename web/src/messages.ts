@@ -34,6 +34,8 @@ const FAILURE_TEXTS: Record<FailureCode, string> = {
   wrong_phase: "You cannot do that at this point of the round.",
   out_of_reach: "There is nothing to grip in front of your rover.",
   not_in_scene: "This arena does not have that.",
+  blocked: "Something is in the way of your rover.",
+  interrupted: "The move of your rover was interrupted.",
 };
 
 /** The servers' messages about these fields of a request, which a user fills in through a form. */

@@ -3,6 +3,8 @@
 from .api import Api, ArenaDetails, ArenaSummary, Experiment, LinkRecord, RosterEntry, ShareLink
 from .arena import Arena, AsyncArena, join_arena, join_arena_async
 from .replay import Replay, load_replay, write_csv
+from .robot import Robot
+from .simulation import Simulation
 from .types import (
     TICKS_PER_SECOND,
     ArenaProperties,
@@ -38,9 +40,11 @@ __all__ = [
     "ObjectDetails",
     "RayHit",
     "Replay",
+    "Robot",
     "RosterEntry",
     "SensorReading",
     "ShareLink",
+    "Simulation",
     "TICKS_PER_SECOND",
     "TickInfo",
     "TickarenaError",

@@ -329,11 +329,7 @@ class Connection:
                 self._close_socket(event["socket"])
             case "tick":
                 self.step_count = event["stepCount"]
-                self._handle_tick(
-                    TickInfo(
-                        event["tick"], event["stateHash"], event["viewHash"], event["generation"]
-                    )
-                )
+                self._handle_tick(parse_tick_info(event))
             case "rejoin":
                 self._rejoin_event.set()
             case "participant":
@@ -341,15 +337,8 @@ class Connection:
                 self._session_event.set()
             case "acknowledged":
                 self._saved_ticks[event["id"]] = event["tick"]
-            case "applied":
-                self._resolve_command(event["id"], _get_applied_outcome(event))
-            case "refused":
-                message = payload.decode(errors="replace")
-                outcome = CommandOutcome("refused", code=event["code"], message=message)
-                self._resolve_command(event["id"], outcome)
-            case "unresolved":
-                outcome = CommandOutcome("unresolved", code="outcome_unknown")
-                self._resolve_command(event["id"], outcome)
+            case "applied" | "refused" | "unresolved":
+                self._resolve_command(event["id"], parse_outcome(event, payload))
             case "failed":
                 message = payload.decode(errors="replace")
                 self._fail_connection(TickarenaError(event["code"], message))
@@ -416,7 +405,16 @@ def _close_after_threads() -> None:
     _close_connections()
 
 
-def _get_applied_outcome(event: dict[str, Any]) -> CommandOutcome:
+def parse_tick_info(event: dict[str, Any]) -> TickInfo:
+    return TickInfo(event["tick"], event["stateHash"], event["viewHash"], event["generation"])
+
+
+def parse_outcome(event: dict[str, Any], payload: bytes) -> CommandOutcome:
+    if event["type"] == "refused":
+        message = payload.decode(errors="replace")
+        return CommandOutcome("refused", code=event["code"], message=message)
+    if event["type"] == "unresolved":
+        return CommandOutcome("unresolved", code="outcome_unknown")
     if "status" not in event:
         return CommandOutcome("saved", event["tick"])
     if event["status"] == "ok":

@@ -47,6 +47,10 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "format_csv_header": (c_size_t, []),
     "format_csv_row": (c_size_t, [c_char_p, c_size_t] * 4),
     "measure_body": (c_size_t, [c_uint32, c_double]),
+    "load_scene": (c_size_t, [c_int, c_double, c_int, c_char_p, c_size_t]),
+    "reset_simulation": (None, []),
+    "step_simulation": (None, [c_uint32]),
+    "get_tick_event": (c_size_t, []),
     "receive_ciphertext": (c_size_t, [c_char_p, c_size_t]),
     "take_plaintext": (c_size_t, []),
     "encrypt_plaintext": (c_size_t, [c_char_p, c_size_t]),
@@ -55,6 +59,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
 _CONSTRUCTORS: dict[str, list[Any]] = {
     "create_client": [c_char_p, c_int, c_char_p, c_uint64],
     "create_replay": [],
+    "create_simulation": [],
     "create_tls_session": [c_char_p],
 }
 
@@ -79,7 +84,7 @@ _FUNCTIONS = _load_functions()
 
 
 class Core:
-    """One native client, replay or TLS session. Not thread-safe."""
+    """One native client, replay, simulation or TLS session. Not thread-safe."""
 
     def __init__(self, constructor_name: str, *values: object) -> None:
         self._handle = _FUNCTIONS[constructor_name](*values)

@@ -1,4 +1,4 @@
-"""The queries and commands that the blocking and the asyncio client share."""
+"""The queries and commands that both clients and a simulation share."""
 
 import time
 from abc import abstractmethod
@@ -8,7 +8,8 @@ from typing import Generic, TypeVar
 
 from ._connection import Connection
 from ._http import parse_json, retry_request, send_request
-from ._world_view import QueryResult, WorldView, split_rows
+from ._simulation_connection import SimulationConnection
+from ._world_view import QueryResult, WorldView
 from .types import (
     Body,
     BodyDetails,
@@ -32,6 +33,8 @@ _DETAILS_TIMEOUT_S = 15
 
 def _format_field(name: str, value: object) -> str:
     """Formats a field for src/client/binding/command_parser.hpp, which validates it."""
+    if type(value) in (int, float):
+        return f"{name}={value}"
     if name == "vertices" and isinstance(value, Sequence):
         return " ".join(_format_field("vertex", vertex) for vertex in value)
     if isinstance(value, (tuple, list)):
@@ -49,7 +52,7 @@ class Participant(WorldView, Generic[_Outcome]):
     body id 0 is the rover.
     """
 
-    def __init__(self, connection: Connection) -> None:
+    def __init__(self, connection: Connection | SimulationConnection) -> None:
         self._connection = connection
         self.id: int = connection.join["arena_id"]
         self.name: str = connection.join["arena_name"]
@@ -65,6 +68,11 @@ class Participant(WorldView, Generic[_Outcome]):
     @property
     def tick_info(self) -> TickInfo:
         return self._connection.tick_info
+
+    @property
+    def step_count(self) -> int:
+        """The ticks since the join in which the world stepped: simulated time."""
+        return self._connection.step_count
 
     @property
     def participant_id(self) -> int:
@@ -118,7 +126,7 @@ class Participant(WorldView, Generic[_Outcome]):
         if not (row := self._run_query("get_reading")):
             return None
         tick, rover_id, x, y, angle, velocity_x, velocity_y, angular_velocity, *rays = row
-        ranges = tuple(RayHit(int(ray[0]), ray[1]) for ray in split_rows(rays, 2))
+        ranges = tuple(map(RayHit._make, zip(map(int, rays[::2]), rays[1::2])))
         velocities = (velocity_x, velocity_y, angular_velocity)
         return SensorReading(int(tick), int(rover_id), x, y, angle, *velocities, ranges)
 
@@ -136,6 +144,14 @@ class Participant(WorldView, Generic[_Outcome]):
         return self._send_command(
             "drive", left=left, right=right, duration_ticks=duration_ticks, **fields
         )
+
+    def move_rover(self, **fields: float) -> _Outcome:
+        """Drives `distance`, or turns by `degrees` or to `heading`, at `speed`, and stops.
+
+        The outcome follows the end: "failed" with the code "blocked", or "interrupted" by another
+        drive or move, a reset or a return to the start.
+        """
+        return self._send_command("move", **fields)
 
     def apply_force(
         self,

@@ -17,6 +17,8 @@ from .types import CommandOutcome, SensorReading, TickarenaError, TickInfo
 class Arena(Participant["Future[CommandOutcome]"]):
     """A blocking client. Call result() on a command's future to wait for its outcome."""
 
+    _connection: Connection
+
     def __enter__(self) -> "Arena":
         return self
 
@@ -61,6 +63,8 @@ class Arena(Participant["Future[CommandOutcome]"]):
 
 class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
     """An asyncio client. Await a command to get its outcome."""
+
+    _connection: Connection
 
     async def __aenter__(self) -> "AsyncArena":
         return self
@@ -142,7 +146,8 @@ async def join_arena_async(
     arguments = (link, name, identity_token, claims_rover, timeout_s)
     future = run_in_thread(partial(_open_connection, *arguments))
     try:
-        return AsyncArena(await asyncio.wrap_future(future))
+        connection: Connection = await asyncio.wrap_future(future)
+        return AsyncArena(connection)
     except asyncio.CancelledError:
         future.add_done_callback(lambda _: None if future.exception() else future.result().close())
         raise

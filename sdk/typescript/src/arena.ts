@@ -1,7 +1,7 @@
 import { scheduleTask } from "#platform";
 import { copyCommandOptions } from "./command_options.js";
 import { formatCommand } from "./command_text.js";
-import { Connection, type CoreEvent } from "./connection.js";
+import type { Connection, CoreEvent } from "./connection.js";
 import {
   dependsOnKeyOrClock,
   isTokenError,
@@ -13,7 +13,6 @@ import {
 import type * as types from "./types.js";
 import { type CommandOutcome, TickarenaError, TICKS_PER_SECOND } from "./types.js";
 import { checkEventName, checkNumber, waitForSteps } from "./waits.js";
-import type { WasmInstance } from "./wasm.js";
 import { WorldView } from "./world_view.js";
 
 /** Long enough to bridge commands that are sent 10 times per second. */
@@ -36,6 +35,9 @@ export interface ArenaEvents {
   /** The error is undefined after close(). */
   close: TickarenaError | undefined;
 }
+
+/** A Connection, or what replaces it in a simulation. */
+export type ArenaConnection = Pick<Connection, keyof Connection>;
 
 type Listeners = { [Name in keyof ArenaEvents]: Set<(value: ArenaEvents[Name]) => void> };
 
@@ -66,7 +68,7 @@ export class Arena extends WorldView {
   /** Join with this token instead of the link's to be the same participant again. */
   readonly identityToken: string;
 
-  private readonly connection: Connection;
+  protected readonly connection: ArenaConnection;
   private readonly listeners: Listeners = {
     tick: new Set(),
     status: new Set(),
@@ -97,9 +99,9 @@ export class Arena extends WorldView {
 
   /** @internal */
   constructor(
-    wasm: WasmInstance,
     readonly baseUrl: string,
-    join: JoinResponse,
+    join: Omit<JoinResponse, "routerUrls">,
+    openConnection: (listener: (event: CoreEvent) => void) => ArenaConnection,
   ) {
     super();
     this.id = join.arenaId;
@@ -107,7 +109,7 @@ export class Arena extends WorldView {
     this.role = join.role;
     this.participantName = join.name;
     this.identityToken = join.token;
-    this.connection = new Connection(wasm, join, (event) => {
+    this.connection = openConnection((event) => {
       this.handleEvent(event);
       this.disconnectIfSettled();
     });
@@ -264,6 +266,14 @@ export class Arena extends WorldView {
     return this.sendCommand("drive", options, { durationTicks: DEFAULT_DURATION_TICKS });
   }
 
+  /**
+   * Drives a distance or turns, and stops. The outcome follows the end: "failed" with the code
+   * "blocked", or "interrupted" by another drive or move, a reset or a return to the start.
+   */
+  moveRover(options: types.MoveOptions) {
+    return this.sendCommand("move", options);
+  }
+
   applyForce(options: types.ForceOptions) {
     return this.sendCommand("force", options, { durationTicks: DEFAULT_DURATION_TICKS });
   }
@@ -346,6 +356,14 @@ export class Arena extends WorldView {
     return this.connection.runQuery(name, ...values);
   }
 
+  protected trackCommand(id: number): Promise<CommandOutcome> {
+    return new Promise((resolve) => this.commands.set(id, { resolve }));
+  }
+
+  protected isUnresolved(id: number): boolean {
+    return this.commands.has(id);
+  }
+
   private sendCommand(name: string, options: unknown = {}, defaults = {}): Promise<CommandOutcome> {
     if (this.closure) {
       const { code, message } = this.getClosureError();
@@ -362,7 +380,7 @@ export class Arena extends WorldView {
       return Promise.resolve({ status: "refused", code: "invalid_argument", message });
     }
     const id = this.connection.submitCommand(formatCommand(name, fields), tick);
-    return new Promise((resolve) => this.commands.set(id, { resolve }));
+    return this.trackCommand(id);
   }
 
   private handleEvent(event: CoreEvent): void {
@@ -513,7 +531,7 @@ export class Arena extends WorldView {
     }
   }
 
-  private disconnect(): void {
+  protected disconnect(): void {
     clearTimeout(this.closeTimer);
     this.connection.close();
     for (const [id, { savedTick: tick }] of this.commands) {

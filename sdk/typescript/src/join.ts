@@ -1,4 +1,5 @@
 import { Arena } from "./arena.js";
+import { Connection } from "./connection.js";
 import { isRetryable, type Link, parseLink, requestJoin, retryRequest } from "./http.js";
 import { joinWithStoredIdentity } from "./identity.js";
 import { type ArenaStatus, type CommandOutcome, type ErrorCode, TickarenaError } from "./types.js";
@@ -55,7 +56,7 @@ export async function joinArena(link: string, options: JoinOptions = {}): Promis
       requestIdentity(parsedLink, options, deadline),
     ]);
     const [wasm, join] = await Promise.race([prerequisites, timeout]);
-    arena = new Arena(wasm, parsedLink.baseUrl, join);
+    arena = new Arena(parsedLink.baseUrl, join, (listener) => new Connection(wasm, join, listener));
     const removeListener = arena.on("status", (status) => options.onStatus?.(status));
     const claimsRover = options.claimsRover ?? arena.role === "student";
     await Promise.race([waitUntilReady(arena, claimsRover), timeout]);

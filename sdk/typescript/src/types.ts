@@ -142,6 +142,11 @@ export interface DriveOptions extends HoldOptions {
   right: number;
 }
 
+/** Meters and m/s, or counterclockwise degrees and degrees per second. Default `speed`: 2 or 180. */
+export type MoveOptions = ({ distance: number } | { degrees: number } | { heading: number }) & {
+  speed?: number;
+};
+
 export type SpawnOptions = CommandOptions &
   Vector &
   (
@@ -245,7 +250,9 @@ export type FailureCode =
   | "too_frequent"
   | "wrong_phase"
   | "out_of_reach"
-  | "not_in_scene";
+  | "not_in_scene"
+  | "blocked"
+  | "interrupted";
 
 export type CommandOutcome =
   /** Saved and carried out at `tick`. `id` is the created or claimed body or joint, or 0. */

@@ -11,18 +11,20 @@ cmake_path(SET source_directory NORMALIZE ${PROJECT_SOURCE_DIR}/../../../src)
 # Header-only libraries of the host, linked one by one so that its C library stays out of the path.
 set(include_directory ${PROJECT_BINARY_DIR}/include)
 file(MAKE_DIRECTORY ${include_directory})
-foreach(name fmt hwy tl xxhash.h)
+foreach(name fmt hwy nlohmann tl xxhash.h)
   file(CREATE_LINK /usr/include/${name} ${include_directory}/${name} SYMBOLIC)
 endforeach()
 
 add_compile_options(-std=c++20 -O2 -fno-exceptions -fvisibility=hidden -msimd128 -mbulk-memory
                     -fno-c++-static-destructors)
 add_compile_definitions(NDEBUG FMT_STATIC_THOUSANDS_SEPARATOR=',')
-include_directories(${source_directory})
+include(${source_directory}/simulation/scene/match_templates.cmake)
+include_directories(${source_directory} ${PROJECT_BINARY_DIR})
 include_directories(SYSTEM ${include_directory})
 
 foreach(name base client/core client/protocol simulation/formats simulation/frozen/*
-             simulation/match simulation/physics simulation/view simulation/world)
+             simulation/match simulation/physics simulation/scene simulation/sensor
+             simulation/view simulation/world)
   file(GLOB library_sources CONFIGURE_DEPENDS ${source_directory}/${name}/*.cpp)
   list(APPEND sources ${library_sources})
 endforeach()
@@ -41,7 +43,7 @@ target_link_options(tickarena PRIVATE -mexec-model=reactor -fno-exceptions
                     LINKER:--export=malloc,--export=free,--strip-all
                     LINKER:--stack-first,-z,stack-size=1048576)
 # --export-dynamic would also export, and so keep, much of libc++.
-foreach(name binding replay_binding)
+foreach(name binding replay_binding simulation_binding)
   set(header ${source_directory}/client/binding/${name}.hpp)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${header})
   file(READ ${header} declarations)

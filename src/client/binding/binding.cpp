@@ -17,6 +17,10 @@ BoundClient& get_client(TickarenaHandle* handle) {
   return static_cast<BoundClient&>(*handle);
 }
 
+BoundParticipant& get_participant(TickarenaHandle* handle) {
+  return static_cast<BoundParticipant&>(*handle);
+}
+
 Instant to_instant(double milliseconds) {
   return make_instant(static_cast<int64_t>(milliseconds * kNanosecondsPerMillisecond));
 }
@@ -74,11 +78,11 @@ double tickarena_poll(TickarenaHandle* client, double now) {
 double tickarena_submit_command(TickarenaHandle* client, double now, const char* command,
                                 double target_tick) {
   return static_cast<double>(
-      get_client(client).submit_command(to_instant(now), command, target_tick));
+      get_participant(client).submit_command(to_instant(now), command, target_tick));
 }
 
 size_t tickarena_take_event(TickarenaHandle* client) {
-  return get_client(client).take_event();
+  return get_participant(client).take_event();
 }
 
 size_t tickarena_get_status(TickarenaHandle* client, double now) {
@@ -95,22 +99,22 @@ size_t tickarena_enable_sensors(TickarenaHandle* client, double range_max, const
   Numbers numbers(size / sizeof(double));
   std::copy_n(angles, numbers.size() * sizeof(double), reinterpret_cast<char*>(numbers.data()));
   Result<protocol::SensorSettings> settings = make_sensor_settings(range_max, numbers);
-  if (get_client(client).get_core().get_command_session() == nullptr) {
+  if (!get_participant(client).can_send_commands()) {
     settings = make_error(ErrorCode::kPermissionDenied, "role=spectator has no rover sensors");
   }
   if (!settings) {
     return client->output_error(settings.error());
   }
-  get_client(client).get_view_session().set_sensor(std::move(*settings));
+  get_participant(client).set_sensor(std::move(*settings));
   return 0;
 }
 
 void tickarena_disable_sensors(TickarenaHandle* client) {
-  get_client(client).get_view_session().set_sensor(std::nullopt);
+  get_participant(client).set_sensor(std::nullopt);
 }
 
 size_t tickarena_get_reading(TickarenaHandle* client) {
-  const protocol::RoverState* state = get_client(client).get_view_session().find_reading();
+  const protocol::RoverState* state = get_participant(client).find_reading();
   return state == nullptr
              ? 0
              : client->output_numbers([&](Numbers& output) { append_rover_state(*state, output); });

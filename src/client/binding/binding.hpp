@@ -16,8 +16,8 @@ namespace tickarena::binding {
 class Handle;
 }
 
-/// A client, or a replay (replay_binding/replay_binding.hpp). A parameter named `handle` takes
-/// either.
+/// A client, a replay (replay_binding.hpp) or a simulation (simulation_binding.hpp). A parameter
+/// named `handle` takes any of them.
 using TickarenaHandle = tickarena::binding::Handle;
 
 /// `router_urls` is separated by spaces; `sends_commands` is 0 for a spectator.
@@ -39,7 +39,8 @@ TICKARENA_EXPORT void tickarena_request_snapshot(TickarenaHandle* client, double
 TICKARENA_EXPORT double tickarena_poll(TickarenaHandle* client, double now);
 
 /// Submits `command` (see command_parser.hpp) and returns its id. Its outcome, a refusal included,
-/// arrives as an event.
+/// arrives as an event. That of a motion follows its end, and may have the status `blocked` or
+/// `interrupted`.
 TICKARENA_EXPORT double tickarena_submit_command(TickarenaHandle* client, double now,
                                                  const char* command, double target_tick);
 

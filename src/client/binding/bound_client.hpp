@@ -1,18 +1,16 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <string>
 
-#include "client/binding/handle.hpp"
+#include "client/binding/bound_participant.hpp"
 #include "client/core/arena_client.hpp"
 #include "client/core/step_counter.hpp"
 
 namespace tickarena::binding {
 
-/// An ArenaClient whose requests and notifications become the events of binding.hpp. The host
-/// empties the event queue after every call, which bounds it.
-class BoundClient final : public Handle, private client::ArenaObserver {
+/// An ArenaClient whose requests and notifications become the events of binding.hpp.
+class BoundClient final : public BoundParticipant, private client::ArenaObserver {
  public:
   explicit BoundClient(client::ArenaClientOptions options);
 
@@ -22,17 +20,10 @@ class BoundClient final : public Handle, private client::ArenaObserver {
   }
   [[nodiscard]] client::ViewSession& get_view_session() { return core_.get_view_session(); }
   Instant poll(Instant now);
-  uint64_t submit_command(Instant now, std::string_view text, double target_tick);
-  /// Outputs the oldest event and returns its size, or 0.
-  size_t take_event();
 
   const view::View* find_view() override { return get_view_session().get_view(); }
   BodyId find_rover(const view::View& view) override;
-  std::optional<view::Pose> find_sensed_pose() override {
-    const protocol::RoverState* state = get_view_session().find_reading();
-    return state != nullptr ? std::optional(view::Pose{state->x, state->y, state->angle})
-                            : std::nullopt;
-  }
+  bool can_send_commands() override { return core_.get_command_session() != nullptr; }
 
  private:
   class EventSocket final : public client::Socket {
@@ -58,18 +49,21 @@ class BoundClient final : public Handle, private client::ArenaObserver {
   void on_view_update(const client::ViewUpdate& update) override;
   void on_view_status(client::ViewStatus status) override;
 
-  Result<client::CommandId> submit_to_core(Instant now, std::string_view text, double target_tick);
-  uint64_t take_host_id(client::CommandId id);
-  void add_refusal(uint64_t host_id, const Error& error);
-  void add_failure(const Error& error);
-  /// `fields` is empty or starts with a comma.
-  void add_event(std::string_view type, std::string_view fields, ByteView payload = {});
+  Result<void> send_command(Instant now, uint64_t id, const world::Command& command,
+                            Tick target_tick) override;
+  void apply_sensor(std::optional<protocol::SensorSettings> settings) override {
+    get_view_session().set_sensor(std::move(settings));
+  }
+  const protocol::RoverState* find_rover_state() override {
+    return get_view_session().find_reading();
+  }
 
-  std::deque<Bytes> events_;
-  /// The host's ids also count commands that never reached the core.
-  uint64_t last_host_id_ = 0;
+  uint64_t take_host_id(client::CommandId id);
+  void add_failure(const Error& error);
+
   std::map<client::CommandId, uint64_t> host_ids_;
   BodyId rover_id_;
+  LogGeneration generation_;
   client::StepCounter step_counter_;
   std::array<EventSocket, client::kPathCount> sockets_{{{*this, 0}, {*this, 1}}};
   client::ArenaClient core_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/binding/text.hpp"
+#include "simulation/formats/units.hpp"
 
 namespace tickarena::binding {
 namespace {
@@ -47,6 +48,10 @@ class FieldReader {
       record_error(fmt::format("{} is missing", name));
     }
     return id.value_or(0);
+  }
+
+  void read_number(std::string_view name, double minimum, double maximum, double& value) {
+    value = take_number(name, minimum, maximum).value_or(value);
   }
 
   void read_fixed(std::string_view name, physics::Fixed& value) {
@@ -335,6 +340,32 @@ Result<world::Command> parse_command(std::string_view text) {
   TICKARENA_RETURN_IF_ERROR(reader.get_result());
   TICKARENA_RETURN_IF_ERROR(world::validate_command(command));
   return command;
+}
+
+std::optional<Result<MotionRequest>> parse_motion(std::string_view text) {
+  constexpr std::string_view kName = "move";
+  if (text.substr(0, text.find(' ')) != kName) {
+    return std::nullopt;
+  }
+  FieldReader reader(split_words(text.substr(kName.size())));
+  MotionRequest request{.is_turn = !reader.has_field("distance"),
+                        .is_heading = reader.has_field("heading")};
+  if (request.is_turn) {
+    const std::string_view name = request.is_heading ? "heading" : "degrees";
+    if (!reader.has_field(name)) {
+      reader.record_error("a move needs a distance, degrees or a heading");
+    }
+    request.speed = 180;
+    reader.read_number(name, -36'000, 36'000, request.amount);
+    reader.read_number("speed", 1, 360, request.speed);
+    request.amount *= physics::kRadiansPerTurn / 360;
+    request.speed *= physics::kRadiansPerTurn / 360;
+  } else {
+    request.speed = 2;
+    reader.read_number("distance", -1000, 1000, request.amount);
+    reader.read_number("speed", 0.01, physics::to_double(physics::kWheelSpeedMax), request.speed);
+  }
+  return reader.get_result().map([&] { return request; });
 }
 
 }  // namespace tickarena::binding

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "client/binding/rover_motion.hpp"
 #include "simulation/formats/command.hpp"
 
 namespace tickarena::binding {
@@ -10,5 +11,9 @@ namespace tickarena::binding {
 /// in SI units, separated by single spaces. An omitted field keeps its default. Booleans are 0 or
 /// 1, and a polygon repeats `vertex_x` and `vertex_y`.
 Result<world::Command> parse_command(std::string_view text);
+
+/// Parses "move" with one of `distance`, `degrees` and `heading`, and optionally `speed` in m/s or
+/// degrees per second. Returns nothing for any other command.
+std::optional<Result<MotionRequest>> parse_motion(std::string_view text);
 
 }  // namespace tickarena::binding

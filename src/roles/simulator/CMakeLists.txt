@@ -1,3 +1,3 @@
 tickarena_add_library(simulator tickarena::cluster tickarena::protocol tickarena::replay
-                      tickarena::world)
+                      tickarena::sensor tickarena::world)
 target_link_libraries(tickarena_simulator PRIVATE Boost::headers spdlog::spdlog)

@@ -2,8 +2,7 @@
 
 #include <vector>
 
-#include "client/protocol/sensor_messages.hpp"
-#include "simulation/world/world.hpp"
+#include "simulation/sensor/rover_measurement.hpp"
 
 namespace tickarena {
 
@@ -20,10 +19,5 @@ struct SensorOutput {
   uint64_t key = 0;
   Bytes payload;
 };
-
-/// A function of its arguments alone, so that correct replicas agree. `settings` must be valid.
-[[nodiscard]] protocol::RoverState measure_rover(const world::World& world,
-                                                 ParticipantId participant_id,
-                                                 const protocol::SensorSettings& settings);
 
 }  // namespace tickarena

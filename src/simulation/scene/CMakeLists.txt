@@ -1,12 +1,5 @@
 tickarena_add_library(scene tickarena::world)
 target_link_libraries(tickarena_scene PRIVATE nlohmann_json::nlohmann_json)
 
-file(GLOB template_files CONFIGURE_DEPENDS matches/*.json)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${template_files})
-foreach(template_file ${template_files})
-  cmake_path(GET template_file STEM kind)
-  file(READ ${template_file} document)
-  string(APPEND match_templates "{\"${kind}\", R\"json(${document})json\"},")
-endforeach()
-configure_file(match_templates.hpp.in match_templates.hpp @ONLY)
+include(match_templates.cmake)
 target_include_directories(tickarena_scene PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

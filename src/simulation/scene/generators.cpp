@@ -36,8 +36,9 @@ std::vector<std::string_view> get_generator_kinds() {
 }
 
 Result<world::Scene> generate_scene(const GeneratorParameters& parameters) {
-  const auto* generator = std::ranges::find(kGenerators, parameters.kind, &Generator::kind);
-  if (generator == kGenerators.end()) {
+  const std::span generators(kGenerators);
+  const auto generator = std::ranges::find(generators, parameters.kind, &Generator::kind);
+  if (generator == generators.end()) {
     return make_error(ErrorCode::kInvalidArgument, "kind=\"{}\" is not one of {}", parameters.kind,
                       fmt::join(get_generator_kinds(), ", "));
   }

@@ -244,9 +244,10 @@ world::Scene read_base_scene(const FieldReader& root) {
       root.get_member("rovers").read_integer(world::kRoverCountMax, parameters.rover_count);
   parameters.seed =
       root.get_member("seed").read_integer(std::numeric_limits<uint64_t>::max(), parameters.seed);
-  if (const auto* match_template =
-          std::ranges::find(kMatchTemplates, parameters.kind, &MatchTemplate::kind);
-      match_template != kMatchTemplates.end()) {
+  const std::span templates(kMatchTemplates);
+  if (const auto match_template =
+          std::ranges::find(templates, parameters.kind, &MatchTemplate::kind);
+      match_template != templates.end()) {
     if (parameters.body_count) {
       root.fail(fmt::format("bodies={} would have no effect: kind=\"{}\" has fixed contents",
                             *parameters.body_count, parameters.kind));

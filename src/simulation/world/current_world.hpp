@@ -26,6 +26,7 @@ class CurrentWorld {
   [[nodiscard]] EngineView get_engine() const { return EngineView(state_.engine); }
   [[nodiscard]] std::string_view get_body_name(BodyId body_id) const;
   [[nodiscard]] std::optional<BodyIdRange> find_scene_bodies() const;
+  [[nodiscard]] ByteView get_scene_bytes() const { return state_.scene->bytes; }
   [[nodiscard]] const Rectangle& get_bounds() const { return state_.scene->bounds; }
   [[nodiscard]] const Controls& get_controls() const { return state_.controls; }
   [[nodiscard]] const Ownership& get_ownership() const { return state_.ownership; }

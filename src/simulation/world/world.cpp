@@ -81,6 +81,14 @@ std::string_view World::get_body_name(BodyId body_id) const {
   return std::visit([&](const auto& world) { return world.get_body_name(body_id); }, world_);
 }
 
+Result<ByteView> World::find_scene_bytes() const {
+  if (const auto* world = std::get_if<CurrentWorld>(&world_)) {
+    return world->get_scene_bytes();
+  }
+  return make_error(ErrorCode::kUnsupportedVersion, "the arena runs the older engine_version={}",
+                    get_engine().get_version());
+}
+
 std::optional<BodyIdRange> World::find_scene_bodies() const {
   return std::visit([](const auto& world) { return world.find_scene_bodies(); }, world_);
 }

@@ -52,6 +52,8 @@ class World {
   /// Returns the ids that the scene's bodies have since the last reset, in the scene's order.
   /// Returns nothing if a state from before engine version 4 does not determine them.
   [[nodiscard]] std::optional<BodyIdRange> find_scene_bodies() const;
+  /// Returns the binary scene that a reset restores, or kUnsupportedVersion for a frozen world.
+  [[nodiscard]] Result<ByteView> find_scene_bytes() const;
   [[nodiscard]] const Rectangle& get_bounds() const;
   [[nodiscard]] const Controls& get_controls() const;
   [[nodiscard]] const Ownership& get_ownership() const;

@@ -1,4 +1,4 @@
-#include "roles/simulator/rover_sensor.hpp"
+#include "simulation/sensor/rover_measurement.hpp"
 
 #include <algorithm>
 #include <array>

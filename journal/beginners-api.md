@@ -1,0 +1,44 @@
+# The beginner's API and the offline simulation
+
+## Problem
+
+The square example timed its moves: a drive of N ticks, then the next command. A drive that expires lets the rover coast, so every tick of the
+page's lag added to the move, and on a loaded machine a turn missed its angle. Beginners need "drive 2 m" to be right at any round trip, in two SDKs,
+in the page's worker, and offline.
+
+## Moves
+
+| Option | Result |
+|---|---|
+| A timed drive and a brake scheduled for its last tick | Not built. A scheduled tick passes during a pause while steps do not, and it is refused when it arrives late |
+| Drive, brake, measure at rest, repeat, in the example | Correct at any lag, but stops three times per move. It remains as the example of feedback. The view's 0.5 degrees cannot give 2% of a 10 degree turn |
+| A `move` command of the world | Not built. Exact, but it puts a controller into the hashed state of every engine version |
+| A controller in the client core | Chosen |
+
+`RoverMotion` keeps one drive in flight and measures its delay in ticks. It predicts the remainder at the next command's tick, and aims to cover that in 1.6 periods.
+It ends only after an exact reading at rest. To the host a move is one command, so the SDKs, the page's Stop and the simulation have no control loop.
+In Python it runs on the connection's thread.
+
+Offline, 8 moves from 2 cm to 15 m and 2 to 900 degrees, at delays of 1 to 30 ticks and dampings of 0, 2 and 10, all end within 1%.
+
+| Delay | Drive 2 m (60 ticks at full speed) | Turn 90 degrees (30) |
+|---|---|---|
+| 1 tick | 72 ticks | 48 |
+| 7 ticks, a round trip of 100 ms | 112 | 77 |
+
+The line follower of the examples was chosen offline as well. Wheel speeds of 1.5 and 0.8 m/s finish in 18 s at a delay of 1 tick and never at 14;
+1 and 0.4 m/s take 27 s, and 36 s at 20 ticks.
+
+## Simulation
+
+`BoundSimulation` is a replica's `FrameProducer` behind the C interface of a live client, so a program reads the same quantized view as it would live.
+The scene compiler and exporter add 0.3 MB to the WebAssembly module, which is now 2.2 MB.
+
+Steps per second of CPU time from Python, `maze` with one rover, three runs on a machine at a load average of 30:
+
+| Loop | Steps/s |
+|---|---|
+| `step()` alone, a drive every 100 | 114,000 to 119,000 |
+| A drive and a reading of 8 rays at every step | 17,300 to 18,200 |
+
+The second is Python's own cost: formatting the command, its future, and the reading's named tuples. Fast paths for numbers and rays gained 3%.

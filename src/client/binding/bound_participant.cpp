@@ -1,0 +1,169 @@
+#include "client/binding/bound_participant.hpp"
+
+#include <cmath>
+
+#include "client/binding/command_parser.hpp"
+#include "client/protocol/common_messages.hpp"
+
+namespace tickarena::binding {
+namespace {
+
+/// A motion needs only the pose and the velocity.
+protocol::SensorSettings make_motion_sensor() {
+  return {.range_max = protocol::kSensorUnitsPerMeter};
+}
+
+}  // namespace
+
+uint64_t BoundParticipant::submit_command(Instant now, std::string_view text, double target_tick) {
+  ++last_host_id_;
+  if (const Result<void> result = start_command(now, text, target_tick); !result) {
+    report_refusal(last_host_id_, result.error());
+  }
+  return last_host_id_;
+}
+
+Result<void> BoundParticipant::start_command(Instant now, std::string_view text,
+                                             double target_tick) {
+  if (!can_send_commands()) {
+    return make_error(ErrorCode::kPermissionDenied, "role=spectator cannot send commands");
+  }
+  if (target_tick < 0 || target_tick > 0x1p53 || target_tick != std::floor(target_tick)) {
+    return make_error(ErrorCode::kInvalidArgument, "tick={} must be a non-negative integer",
+                      target_tick);
+  }
+  if (const std::optional<Result<MotionRequest>> request = parse_motion(text)) {
+    TICKARENA_RETURN_IF_ERROR(*request);
+    end_motion("interrupted");
+    motion_.emplace(**request);
+    motion_host_id_ = last_host_id_;
+    ++last_drive_id_;
+    if (!has_host_sensor_) {
+      apply_sensor(make_motion_sensor());
+    }
+    update_motion(now);
+    return {};
+  }
+  const Result<world::Command> command = parse_command(text);
+  TICKARENA_RETURN_IF_ERROR(command);
+  if (const auto* drive = std::get_if<world::DriveCommand>(&*command);
+      motion_ && drive != nullptr) {
+    const view::View* view = find_view();
+    if (drive->body_id == world::kOwnRover ||
+        (view != nullptr && drive->body_id == find_rover(*view))) {
+      end_motion("interrupted");
+    }
+  }
+  return send_command(now, last_host_id_, *command, Tick{static_cast<uint64_t>(target_tick)});
+}
+
+size_t BoundParticipant::take_event() {
+  if (events_.empty()) {
+    return 0;
+  }
+  const size_t size = output_text(std::move(events_.front()));
+  events_.pop_front();
+  return size;
+}
+
+void BoundParticipant::set_sensor(std::optional<protocol::SensorSettings> settings) {
+  has_host_sensor_ = settings.has_value();
+  apply_sensor(!settings && motion_ ? make_motion_sensor() : std::move(settings));
+}
+
+std::optional<view::Pose> BoundParticipant::find_sensed_pose() {
+  const protocol::RoverState* state = find_reading();
+  return state != nullptr ? std::optional(view::Pose{state->x, state->y, state->angle})
+                          : std::nullopt;
+}
+
+void BoundParticipant::update_motion(Instant now) {
+  const view::View* view = motion_ ? find_view() : nullptr;
+  if (!motion_ || view == nullptr) {
+    return;
+  }
+  motion_tick_ = view->get_header().tick;
+  if (const auto drive =
+          motion_->update_motion(motion_tick_, view->get_step_count(), find_rover_state())) {
+    if (const Result<void> result = send_command(now, ++last_drive_id_, *drive, {}); !result) {
+      report_refusal(last_drive_id_, result.error());
+    }
+  } else if (const auto status = motion_->get_end_status()) {
+    end_motion(*status);
+  }
+}
+
+void BoundParticipant::end_motion(std::string_view status) {
+  if (motion_) {
+    motion_.reset();
+    add_event("applied", fmt::format(R"(,"id":{},"tick":{},"status":"{}","value":0)",
+                                     motion_host_id_, motion_tick_, status));
+  }
+}
+
+void BoundParticipant::report_pending(uint64_t id) {
+  if (id < kFirstDriveId || is_motion_drive(id)) {
+    add_event("pending", fmt::format(R"(,"id":{})", id < kFirstDriveId ? id : motion_host_id_));
+  }
+}
+
+void BoundParticipant::report_acknowledged(uint64_t id, Tick tick) {
+  // A host that closes waits only until each command is acknowledged, so it abandons a motion.
+  if (id < kFirstDriveId || is_motion_drive(id)) {
+    add_event("acknowledged", fmt::format(R"(,"id":{},"tick":{})",
+                                          id < kFirstDriveId ? id : motion_host_id_, tick));
+  }
+}
+
+void BoundParticipant::report_applied(uint64_t id, Tick tick,
+                                      const std::optional<view::CommandResult>& result) {
+  const auto status =
+      result ? static_cast<world::CommandStatus>(result->status) : world::CommandStatus::kOk;
+  if (id < kFirstDriveId) {
+    std::string fields = fmt::format(R"(,"id":{},"tick":{})", id, tick);
+    if (result) {
+      fields += fmt::format(R"(,"status":"{}","value":{})", world::get_status_name(status),
+                            result->value);
+    }
+    add_event("applied", fields);
+  } else if (motion_ && id == last_drive_id_) {
+    motion_tick_ = tick;
+    status == world::CommandStatus::kOk ? motion_->on_drive_applied(tick)
+                                        : end_motion(world::get_status_name(status));
+  }
+}
+
+void BoundParticipant::report_refusal(uint64_t id, const Error& error) {
+  if (id >= kFirstDriveId) {
+    if (!motion_ || id != last_drive_id_) {
+      return;
+    }
+    if (protocol::is_retryable(error.code) || error.code == ErrorCode::kTickClosed ||
+        error.code == ErrorCode::kSuspended) {
+      motion_->on_drive_refused();
+      return;
+    }
+    motion_.reset();
+    id = motion_host_id_;
+  }
+  if (error.code == ErrorCode::kOutcomeUnknown) {
+    add_event("unresolved", fmt::format(R"(,"id":{})", id));
+  } else {
+    add_event("refused", fmt::format(R"(,"id":{},"code":"{}")", id, get_error_name(error.code)),
+              error.message);
+  }
+}
+
+std::string BoundParticipant::format_tick_fields(const view::FrameHeader& header, bool is_snapshot,
+                                                 LogGeneration generation, uint64_t step_count) {
+  return fmt::format(R"(,"tick":{},"stateHash":"{:016x}","viewHash":"{:016x}","isSnapshot":{},)"
+                     R"("generation":{},"stepCount":{})",
+                     header.tick, header.state_hash, header.view_hash, is_snapshot, generation,
+                     step_count);
+}
+
+void BoundParticipant::add_event(std::string_view type, std::string_view fields, ByteView payload) {
+  events_.push_back(fmt::format("{{\"type\":\"{}\"{}}}\n", type, fields).append(payload));
+}
+
+}  // namespace tickarena::binding

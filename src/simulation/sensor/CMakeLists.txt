@@ -1,0 +1,1 @@
+tickarena_add_library(sensor tickarena::protocol tickarena::world)

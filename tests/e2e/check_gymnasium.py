@@ -1,0 +1,21 @@
+"""Checks the Gymnasium environment, and prints the return of an episode of line following."""
+
+import warnings
+
+import gymnasium
+from gymnasium.utils.env_checker import check_env
+
+import tickarena.rover_env  # noqa: F401
+
+warnings.simplefilter("error")
+for kind in ("maze", "maze_race", "collect", "football"):
+    check_env(gymnasium.make("tickarena/Rover-v0", scene={"kind": kind}).unwrapped)
+
+environment = gymnasium.make("tickarena/Rover-v0", scene={"kind": "line_following"}, speed_max=1.5)
+observation, _ = environment.reset(seed=1)
+total_reward, is_done = 0.0, False
+while not is_done:
+    left, _, right = observation[-3:]
+    observation, reward, is_done, _, _ = environment.step([0.5 + right / 2, 0.5 + left / 2])
+    total_reward += float(reward)
+print(total_reward)
