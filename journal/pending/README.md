@@ -8,7 +8,6 @@ Patches that have not passed the checks. Apply one with `git apply --3way`, and 
 | `admission` | Admission queue, shedding and zone reserve. Passes 60 simulation seeds and `smoke`; other real-process suites have not run |
 | `slow-nodes` | Eviction of slow, lossy and flapping sequencers and routers. Unverified |
 | `shared-stalls`, `input-deadline`, `held-outcomes` | See [router.md](router.md) |
-| `shared-port` | The new files of an SNI acceptor for port 443, never compiled. Missing: `SharedPortOptions`, `open_listeners`, a channel listener in `SocketStreams`, the keys `client.shared_address`, `fallback_address` and `link_url`, `init --domain`, and tests |
 
 The cheaper load generator is commit 2ee30929. It is reverted because, with it, viewers once did not return in
 `test_class_uses_one_port_through_router_and_gateway_failures`. The cause is not confirmed.

@@ -38,6 +38,9 @@ template <typename Visitor>
 void visit_keys(Visitor& visitor, ClientEndpointConfig& client) {
   visitor.visit_key("listen_address", client.listen_address, Presence::kRequired);
   visitor.visit_key("public_url", client.public_url);
+  visitor.visit_key("link_url", client.link_url, Presence::kOmittedIfEmpty);
+  visitor.visit_key("shared_address", client.shared_address, Presence::kOmittedIfEmpty);
+  visitor.visit_key("fallback_address", client.fallback_address, Presence::kOmittedIfEmpty);
   visitor.visit_key("token_key_file", client.token_key_file, Presence::kRequired);
   visitor.visit_key("token_public_key_file", client.token_public_key_file);
   visitor.visit_key("tls_certificate_file", client.tls_certificate_file);

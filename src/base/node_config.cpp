@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <set>
 
 #include "base/address.hpp"
@@ -121,6 +122,49 @@ std::string get_url_prefix(const NodeConfig& config) {
                      is_protected(config.client) ? "s" : "");
 }
 
+Result<void> validate_client_url(const NodeConfig& config, std::string_view key,
+                                 const std::string& url) {
+  if (const std::string prefix = get_url_prefix(config);
+      !url.empty() && (!url.starts_with(prefix) || url.ends_with('/'))) {
+    return reject_value(key, url,
+                        fmt::format("must start with \"{}\" and not end with \"/\"", prefix));
+  }
+  if (std::ranges::any_of(url, [](unsigned char byte) {
+        return byte <= ' ' || byte > '~' || byte == '?' || byte == '#';
+      })) {
+    return reject_value(key, url, "must be printable ASCII without a space, query or fragment");
+  }
+  return {};
+}
+
+Result<void> validate_shared_address(const NodeConfig& config) {
+  const ClientEndpointConfig& client = config.client;
+  if (client.shared_address.empty()) {
+    if (!client.fallback_address.empty()) {
+      return reject_value("client.fallback_address", client.fallback_address,
+                          "needs client.shared_address");
+    }
+    return {};
+  }
+  TICKARENA_RETURN_IF_ERROR(parse_address_value("client.shared_address", client.shared_address));
+  if (client.tls_certificate_file.empty() || client.public_url.empty()) {
+    return reject_value("client.shared_address", client.shared_address,
+                        "needs client.tls_certificate_file and client.public_url");
+  }
+  for (const std::string& name : get_server_names(config)) {
+    // Clients send no server name for an IP address.
+    if (name.starts_with('[') || name.find_first_not_of("0123456789.") == std::string::npos) {
+      return reject_value("client.shared_address", client.shared_address,
+                          "needs a DNS name in client.public_url and client.link_url");
+    }
+  }
+  if (!client.fallback_address.empty()) {
+    TICKARENA_RETURN_IF_ERROR(
+        parse_address_value("client.fallback_address", client.fallback_address));
+  }
+  return {};
+}
+
 Result<void> validate_client_table(const NodeConfig& config) {
   const ClientEndpointConfig& client = config.client;
   if (!serves_clients(config.role)) {
@@ -144,23 +188,16 @@ Result<void> validate_client_table(const NodeConfig& config) {
                         "is not a loopback address; set client.tls_certificate_file or "
                         "client.behind_tls_proxy");
   }
-  if (client.public_url.empty()) {
-    if (address->is_wildcard() || client.is_behind_tls_proxy) {
-      return reject_value("client.public_url", "",
-                          "must be set with a wildcard client.listen_address or a TLS proxy");
-    }
-  } else if (const std::string prefix = get_url_prefix(config);
-             !client.public_url.starts_with(prefix) || client.public_url.ends_with('/')) {
-    return reject_value("client.public_url", client.public_url,
-                        fmt::format("must start with \"{}\" and not end with \"/\"", prefix));
+  if (client.public_url.empty() && (address->is_wildcard() || client.is_behind_tls_proxy)) {
+    return reject_value("client.public_url", "",
+                        "must be set with a wildcard client.listen_address or a TLS proxy");
   }
-  if (std::ranges::any_of(client.public_url, [](unsigned char byte) {
-        return byte <= ' ' || byte > '~' || byte == '?' || byte == '#';
-      })) {
-    return reject_value("client.public_url", client.public_url,
-                        "must be printable ASCII without a space, query or fragment");
+  if (!client.link_url.empty() && config.role != NodeRole::kGateway) {
+    return reject_value("client.link_url", client.link_url, "is only for a gateway");
   }
-  return {};
+  TICKARENA_RETURN_IF_ERROR(validate_client_url(config, "client.public_url", client.public_url));
+  TICKARENA_RETURN_IF_ERROR(validate_client_url(config, "client.link_url", client.link_url));
+  return validate_shared_address(config);
 }
 
 Result<void> validate_distinct_listeners(const NodeConfig& config) {
@@ -168,6 +205,7 @@ Result<void> validate_distinct_listeners(const NodeConfig& config) {
       config.peer_listen_address.empty() ? config.peer_address : config.peer_listen_address};
   for (const auto& [key, address] :
        {std::pair{"client.listen_address", config.client.listen_address},
+        {"client.shared_address", config.client.shared_address},
         {"metrics.listen_address", config.metrics.listen_address}}) {
     if (!address.empty() && !addresses.insert(address).second) {
       return reject_value(key, address, "is also the address of another listener of this node");
@@ -224,6 +262,18 @@ std::string get_client_url(const NodeConfig& config) {
     return config.client.public_url;
   }
   return get_url_prefix(config) + config.client.listen_address;
+}
+
+std::vector<std::string> get_server_names(const NodeConfig& config) {
+  std::vector<std::string> names;
+  for (const std::string& url : {config.client.public_url, config.client.link_url}) {
+    if (!url.empty()) {
+      const size_t start = url.find("//") + 2;
+      names.push_back(boost::algorithm::to_lower_copy(
+          url.substr(start, url.find_first_of(":/", start) - start)));
+    }
+  }
+  return names;
 }
 
 std::string get_zone(const NodeConfig& config) {

@@ -58,6 +58,13 @@ struct ClientEndpointConfig {
   std::string listen_address;
   /// Base URL that clients use. Empty: derived from `listen_address`.
   std::string public_url;
+  /// Gateway: the base URL of share links. Empty: `public_url`.
+  std::string link_url;
+  /// A further TLS listener, which the nodes of a host share. A connection goes to the node whose
+  /// `public_url` or `link_url` has its server name.
+  std::string shared_address;
+  /// "name:port" to which connections for that name are relayed while no node of the host has it.
+  std::string fallback_address;
   /// Key with which tokens are signed and verified.
   std::string token_key_file;
   /// PEM public keys of sign-in services whose tokens are accepted. May be empty.
@@ -133,6 +140,8 @@ Result<void> validate_node_config(const NodeConfig& config);
 /// Returns the base URL at which clients reach a gateway ("http://host:port") or a router
 /// ("ws://host:port"); empty for the other roles.
 [[nodiscard]] std::string get_client_url(const NodeConfig& config);
+/// Returns the hosts of `client.public_url` and `client.link_url`, if set, in lower case.
+[[nodiscard]] std::vector<std::string> get_server_names(const NodeConfig& config);
 
 [[nodiscard]] std::string get_zone(const NodeConfig& config);
 

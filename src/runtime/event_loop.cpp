@@ -16,7 +16,7 @@ EventLoop::EventLoop(const RuntimeOptions& options, const TlsContext& tls_contex
       file_system_(file_system),
       runtime_memory_(options.runtime_memory),
       reactor_([this](Duration lag) { metrics_.event_loop_lag.record(lag); }),
-      streams_(reactor_, tls_context, resolver, options.source_ip_address) {}
+      streams_(reactor_, tls_context, resolver, options) {}
 
 bool EventLoop::run(const std::function<bool()>& is_done, Instant deadline) {
   if (!is_stopped_) {

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "runtime/event_loop.hpp"
+#include "runtime/port_acceptor.hpp"
 #include "runtime/posix_file_system.hpp"
 #include "runtime/process_usage.hpp"
 
@@ -42,9 +43,11 @@ class SignalWatcher {
 class Runtime::Implementation {
  public:
   Implementation(const RuntimeOptions& options, std::unique_ptr<TlsContext> tls_context,
-                 std::unique_ptr<FileSystem> file_system)
+                 std::unique_ptr<FileSystem> file_system,
+                 std::unique_ptr<PortAcceptor> port_acceptor)
       : tls_context_(std::move(tls_context)),
         file_system_(std::move(file_system)),
+        port_acceptor_(std::move(port_acceptor)),
         task_queues_(get_worker_thread_count(options), options.initialize_background_thread) {
     if (options.starts_compute_threads) {
       task_queues_.start_compute_threads();
@@ -80,6 +83,7 @@ class Runtime::Implementation {
   void shut_down() {
     stop();
     threads_.clear();
+    port_acceptor_.reset();
     task_queues_.stop();
     resolver_.stop();
     tls_context_->stop_handshakes();
@@ -92,6 +96,7 @@ class Runtime::Implementation {
  private:
   std::unique_ptr<TlsContext> tls_context_;
   std::unique_ptr<FileSystem> file_system_;
+  std::unique_ptr<PortAcceptor> port_acceptor_;
   NameResolver resolver_;
   TaskQueues task_queues_;
   std::vector<std::unique_ptr<EventLoop>> loops_;
@@ -112,8 +117,13 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
     file_system = open_data_directory(options.data_directory);
     TICKARENA_RETURN_IF_ERROR(file_system);
   }
-  return std::unique_ptr<Runtime>(new Runtime(
-      std::make_unique<Implementation>(options, std::move(*tls_context), std::move(*file_system))));
+  Result<std::unique_ptr<PortAcceptor>> port_acceptor;
+  if (!options.shared_port.address.empty()) {
+    port_acceptor = PortAcceptor::start(options);
+    TICKARENA_RETURN_IF_ERROR(port_acceptor);
+  }
+  return std::unique_ptr<Runtime>(new Runtime(std::make_unique<Implementation>(
+      options, std::move(*tls_context), std::move(*file_system), std::move(*port_acceptor))));
 }
 
 Runtime::Runtime(std::unique_ptr<Implementation> implementation)

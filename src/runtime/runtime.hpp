@@ -37,6 +37,16 @@ struct TlsOptions {
   MutualTlsOptions mutual;
 };
 
+/// A TLS port that several processes of a host serve, each under its own server names (SNI).
+struct SharedPortOptions {
+  /// "host:port". If not empty, listeners with StreamOptions::uses_tls also get its connections.
+  std::string address;
+  /// In lower case. No other process may have the first one.
+  std::vector<std::string> server_names;
+  /// "name:port". While no process serves this name, its connections are relayed there.
+  std::string fallback_address;
+};
+
 struct RuntimeOptions {
   /// Created if missing, and locked against other processes. If empty, there is no file system.
   std::string data_directory;
@@ -58,6 +68,7 @@ struct RuntimeOptions {
   /// The local IP address of outgoing connections in its family. If empty, the system chooses.
   std::string source_ip_address;
   TlsOptions tls;
+  SharedPortOptions shared_port;
 };
 
 /// The production environment of a process: event loops on real sockets, which share the task

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/descriptor_channel.hpp"
 #include "runtime/socket_support.hpp"
 
 namespace tickarena {
@@ -27,6 +28,8 @@ constexpr size_t kHandshakeStepCountMax = 16;
 constexpr Duration kTimePerAccept = 300us;
 constexpr int64_t kAcceptCountMax = 8;
 constexpr Duration kAcceptRetryDelay = 500ms;
+/// Shorter than the time for which a new PortAcceptor waits for channels.
+constexpr Duration kChannelRetryDelay = 20ms;
 /// For accepted streams. The caller of connect() has its own timeout.
 constexpr Duration kHandshakeTimeout = 10s;
 /// Handlers cannot count streams that are still in a handshake, so they have their own limit. At
@@ -43,8 +46,6 @@ constexpr size_t kClosingStreamCountMax = 256;
 /// The timeout repeats while accepted output has not reached the kernel, for longer than an HTTP
 /// response may stall.
 constexpr uint8_t kCloseExtensionCountMax = 11;
-/// The kernel lowers it to net.core.somaxconn.
-constexpr int kListenBacklog = 65'535;
 
 Instant get_time() {
   return std::chrono::steady_clock::now();
@@ -61,10 +62,11 @@ size_t count_bytes(std::span<const ByteView> buffers) {
 }  // namespace
 
 SocketStreams::SocketStreams(Reactor& reactor, const TlsContext& tls_context,
-                             NameResolver& resolver, std::string source_ip_address)
+                             NameResolver& resolver, const RuntimeOptions& options)
     : reactor_(reactor),
       tls_context_(tls_context),
-      source_ip_address_(std::move(source_ip_address)),
+      source_ip_address_(options.source_ip_address),
+      shared_port_(options.shared_port),
       resolver_(resolver),
       input_buffer_(kInputBufferSize) {}
 
@@ -102,71 +104,48 @@ void SocketStreams::end_stream(Stream& stream, const SystemError& error) {
 
 Result<void> SocketStreams::listen(const std::string& address, const StreamOptions& options,
                                    StreamHandler& handler) {
-  const std::optional<HostAndPort> parts = parse_host_and_port(address);
-  if (!parts) {
-    return make_error(ErrorCode::kInvalidArgument, "address={} is not host:port", address);
-  }
   if ((options.uses_tls && !tls_context_.can_accept()) ||
       (options.uses_mutual_tls && !tls_context_.has_node_certificate())) {
     return make_error(ErrorCode::kInvalidArgument, "TLS on address={} needs a certificate",
                       address);
   }
-  const Result<IpAddresses> ip_addresses = resolver_.resolve_blocking(parts->host);
-  TICKARENA_RETURN_IF_ERROR(ip_addresses);
-  // A name may also have addresses of other hosts, or of a family that this host lacks.
-  SystemError error = make_error_code(boost::system::errc::address_not_available);
-  for (const asio::ip::address& ip_address : *ip_addresses) {
-    const SystemError result = listen_on_endpoint({ip_address, parts->port}, options, handler);
-    if (result.value() != EADDRNOTAVAIL && result.value() != EAFNOSUPPORT) {
-      error = result;
-      if (error) {
-        break;
-      }
+  Result<std::vector<FileDescriptor>> sockets = open_listeners(resolver_, address, options);
+  TICKARENA_RETURN_IF_ERROR(sockets);
+  for (FileDescriptor& socket : *sockets) {
+    if (!watch_listener(listeners_.emplace_back(options, handler), std::move(socket))) {
+      return make_error(ErrorCode::kIoError, "cannot listen on address={}: out of memory", address);
     }
   }
-  if (error) {
-    return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
-                      error.message());
-  }
-  if (!parts->is_loopback() &&
-      std::ranges::all_of(*ip_addresses, &asio::ip::address::is_loopback)) {
-    spdlog::warn("address={} resolves to {}, which other hosts cannot reach; check /etc/hosts",
-                 address, ip_addresses->front().to_string());
+  if (options.uses_tls && !shared_port_.address.empty()) {
+    Listener& listener = listeners_.emplace_back(options, handler);
+    listener.is_channel = true;
+    listener.next_accept_time = {};
   }
   return {};
 }
 
-SocketStreams::SystemError SocketStreams::listen_on_endpoint(const tcp::endpoint& endpoint,
-                                                             const StreamOptions& options,
-                                                             StreamHandler& handler) {
-  const int socket = open_socket(endpoint);
-  if (socket < 0) {
-    return get_last_system_error();
-  }
-  Listener& listener = listeners_.emplace_back(options, handler);
-  listener.socket.emplace(reactor_, socket, [&listener](Reactor::Events) {
+bool SocketStreams::watch_listener(Listener& listener, FileDescriptor socket) {
+  listener.socket.emplace(reactor_, socket.release(), [&listener](Reactor::Events) {
     if (listener.next_accept_time == kNever) {
       listener.next_accept_time = {};
     }
   });
-  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  // The first listener binds without SO_REUSEPORT, so that it cannot join those of another process.
-  set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, options.joins_listener ? 1 : 0);
-  set_socket_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  apply_stream_options(socket, options);
-  SystemError error;
-  if (::bind(socket, endpoint.data(), endpoint.size()) != 0 ||
-      ::listen(socket, kListenBacklog) != 0) {
-    error = get_last_system_error();
-  } else if (!listener.socket->select_events({.input = true, .is_edge_triggered = true})) {
-    error = asio::error::no_memory;
+  return listener.socket->select_events({.input = true, .is_edge_triggered = true});
+}
+
+int SocketStreams::receive_connection(Listener& listener) {
+  if (!listener.socket) {
+    FileDescriptor channel = open_channel(shared_port_.address, shared_port_.server_names);
+    if (!channel.is_open() || !watch_listener(listener, std::move(channel))) {
+      errno = EPIPE;
+      return -1;
+    }
   }
-  if (error) {
-    listeners_.pop_back();
-  } else if (options.shares_address) {
-    set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  const int socket = receive_descriptor(listener.socket->get_descriptor());
+  if (socket >= 0) {
+    apply_stream_options(socket, listener.options);
   }
-  return error;
+  return socket;
 }
 
 bool SocketStreams::can_accept(const Listener& listener) const {
@@ -182,8 +161,15 @@ bool SocketStreams::has_handshake_backlog() const {
 }
 
 void SocketStreams::accept_connection(Listener& listener) {
-  const int socket = accept4(listener.socket->get_descriptor(), nullptr, nullptr, SOCK_CLOEXEC);
+  const int socket = listener.is_channel ? receive_connection(listener)
+                                         : accept4(listener.socket->get_descriptor(), nullptr,
+                                                   nullptr, SOCK_CLOEXEC);
   const SystemError error = socket < 0 ? get_last_system_error() : SystemError();
+  if (listener.is_channel && error == asio::error::broken_pipe) {
+    listener.socket.reset();
+    listener.next_accept_time = get_time() + kChannelRetryDelay;
+    return;
+  }
   if (listener.options.uses_tls) {
     tls_backlog_since_ =
         error == asio::error::would_block ? kNever : std::min(tls_backlog_since_, get_time());

@@ -8,6 +8,7 @@
 
 #include "base/environment.hpp"
 #include "runtime/reactor.hpp"
+#include "runtime/runtime.hpp"
 #include "runtime/tcp_dial.hpp"
 #include "runtime/tls.hpp"
 
@@ -19,7 +20,7 @@ namespace tickarena {
 class SocketStreams final : public Poller {
  public:
   SocketStreams(Reactor& reactor, const TlsContext& tls_context, NameResolver& resolver,
-                std::string source_ip_address);
+                const RuntimeOptions& options);
 
   Result<void> listen(const std::string& address, const StreamOptions& options,
                       StreamHandler& handler);
@@ -38,7 +39,6 @@ class SocketStreams final : public Poller {
   Instant poll() override;
 
  private:
-  using Tcp = boost::asio::ip::tcp;
   using SystemError = boost::system::error_code;
 
   struct Stream {
@@ -68,6 +68,8 @@ class SocketStreams final : public Poller {
   struct Listener {
     StreamOptions options;
     StreamHandler& handler;
+    /// `socket` is a channel from the shared port's PortAcceptor, and is unset while there is none.
+    bool is_channel = false;
     /// kNever while no connection is known to be pending.
     Instant next_accept_time = kNever;
     std::optional<Reactor::Socket> socket;
@@ -82,8 +84,9 @@ class SocketStreams final : public Poller {
   Stream& add_stream(StreamHandler& handler);
   void end_stream(Stream& stream, const SystemError& error);
 
-  SystemError listen_on_endpoint(const Tcp::endpoint& endpoint, const StreamOptions& options,
-                                 StreamHandler& handler);
+  bool watch_listener(Listener& listener, FileDescriptor socket);
+  /// As receive_descriptor(), but first opens the channel if necessary.
+  int receive_connection(Listener& listener);
   [[nodiscard]] bool can_accept(const Listener& listener) const;
   void accept_connection(Listener& listener);
   void fail_connect(Stream& stream, std::string problem, const SystemError& error);
@@ -115,6 +118,7 @@ class SocketStreams final : public Poller {
   Reactor& reactor_;
   const TlsContext& tls_context_;
   const std::string source_ip_address_;
+  const SharedPortOptions shared_port_;
   NameResolver& resolver_;
   std::list<Listener> listeners_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Stream>> streams_;

@@ -1,13 +1,46 @@
 #include "runtime/socket_support.hpp"
 
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 
+#include "base/address.hpp"
+
 namespace tickarena {
 
 namespace asio = boost::asio;
+
+namespace {
+
+/// The kernel lowers it to net.core.somaxconn.
+constexpr int kListenBacklog = 65'535;
+
+boost::system::error_code add_listener(std::vector<FileDescriptor>& sockets,
+                                       const asio::ip::tcp::endpoint& endpoint,
+                                       const StreamOptions& options) {
+  FileDescriptor socket(open_socket(endpoint));
+  if (!socket.is_open()) {
+    return get_last_system_error();
+  }
+  set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  // The first listener binds without SO_REUSEPORT, so that it cannot join those of another process.
+  set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, options.joins_listener ? 1 : 0);
+  set_socket_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  apply_stream_options(socket.get(), options);
+  if (::bind(socket.get(), endpoint.data(), endpoint.size()) != 0 ||
+      ::listen(socket.get(), kListenBacklog) != 0) {
+    return get_last_system_error();
+  }
+  if (options.shares_address) {
+    set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  }
+  sockets.push_back(std::move(socket));
+  return {};
+}
+
+}  // namespace
 
 boost::system::error_code get_last_system_error() {
   return {errno, boost::system::system_category()};
@@ -31,6 +64,39 @@ void apply_stream_options(int socket, const StreamOptions& options) {
   if (options.receive_buffer_bytes > 0) {
     set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, options.receive_buffer_bytes);
   }
+}
+
+Result<std::vector<FileDescriptor>> open_listeners(NameResolver& resolver,
+                                                   const std::string& address,
+                                                   const StreamOptions& options) {
+  const std::optional<HostAndPort> parts = parse_host_and_port(address);
+  if (!parts) {
+    return make_error(ErrorCode::kInvalidArgument, "address={} is not host:port", address);
+  }
+  const Result<IpAddresses> ip_addresses = resolver.resolve_blocking(parts->host);
+  TICKARENA_RETURN_IF_ERROR(ip_addresses);
+  std::vector<FileDescriptor> sockets;
+  // A name may also have addresses of other hosts, or of a family that this host lacks.
+  boost::system::error_code error = make_error_code(boost::system::errc::address_not_available);
+  for (const asio::ip::address& ip_address : *ip_addresses) {
+    const auto result = add_listener(sockets, {ip_address, parts->port}, options);
+    if (result.value() != EADDRNOTAVAIL && result.value() != EAFNOSUPPORT) {
+      error = result;
+      if (error) {
+        break;
+      }
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
+                      error.message());
+  }
+  if (!parts->is_loopback() &&
+      std::ranges::all_of(*ip_addresses, &asio::ip::address::is_loopback)) {
+    spdlog::warn("address={} resolves to {}, which other hosts cannot reach; check /etc/hosts",
+                 address, ip_addresses->front().to_string());
+  }
+  return sockets;
 }
 
 bool is_connection_failure(const boost::system::error_code& error) {

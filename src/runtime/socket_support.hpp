@@ -3,6 +3,8 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/environment.hpp"
+#include "base/file_descriptor.hpp"
+#include "runtime/name_resolver.hpp"
 
 namespace tickarena {
 
@@ -16,6 +18,11 @@ void set_socket_option(int socket, int level, int name, size_t value);
 
 /// Accepted sockets inherit these from their listener.
 void apply_stream_options(int socket, const StreamOptions& options);
+
+/// Returns a listening socket for each local IP address of `address`, which is "host:port".
+Result<std::vector<FileDescriptor>> open_listeners(NameResolver& resolver,
+                                                   const std::string& address,
+                                                   const StreamOptions& options);
 
 [[nodiscard]] CloseReason get_close_reason(const boost::system::error_code& error);
 

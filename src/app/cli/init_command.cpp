@@ -7,6 +7,7 @@
 #include <set>
 
 #include "app/cli/haproxy_config.hpp"
+#include "app/cli/public_names.hpp"
 #include "app/cli/running_cluster.hpp"
 #include "app/cli/table.hpp"
 #include "app/local_cluster/node_numbering.hpp"
@@ -28,13 +29,6 @@ constexpr size_t kPemBytesMax = size_t{64} << 10;
 /// File contents by path.
 using FileSet = std::map<fs::path, std::string>;
 
-struct PlannedNode {
-  std::string host;
-  NodeConfig config;
-  /// False if its files exist.
-  bool is_new = true;
-};
-
 /// A host also becomes a directory name and a name in a certificate.
 Result<void> validate_host(const std::string& host) {
   const bool is_ipv6 = std::ranges::count(host, ':') >= 2;
@@ -45,31 +39,6 @@ Result<void> validate_host(const std::string& host) {
   if (host.empty() || host.front() == '.' || host.front() == '-' || !has_valid_characters) {
     return make_error(ErrorCode::kInvalidArgument,
                       "host={:?} must be a DNS name or an IP address, without a port", host);
-  }
-  return {};
-}
-
-std::string format_address(const std::string& host, int port) {
-  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
-                                             : fmt::format("[{}]:{}", host, port);
-}
-
-std::string format_public_url(const std::string& proxy_address, const NodeConfig& config) {
-  if (proxy_address.empty() || !serves_clients(config.role)) {
-    return {};
-  }
-  return config.role == NodeRole::kGateway
-             ? "https://" + proxy_address
-             : fmt::format("wss://{}/router-{}", proxy_address, config.node_id);
-}
-
-/// Returns the InitOptions::proxy_address with which `nodes` were generated.
-std::string find_proxy_address(const std::vector<PlannedNode>& nodes) {
-  for (const PlannedNode& node : nodes) {
-    const std::string& url = node.config.client.public_url;
-    if (url.ends_with(fmt::format("/router-{}", node.config.node_id))) {
-      return url.substr(0, url.rfind('/')).substr(url.find("//") + 2);
-    }
   }
   return {};
 }
@@ -97,7 +66,10 @@ NodeConfig make_node_config(const InitOptions& options, NodeRole role, uint32_t 
                      .token_key_file = "token.key",
                      .tls_certificate_file = "tls.crt",
                      .tls_private_key_file = "tls.key"};
-    config.client.public_url = format_public_url(options.proxy_address, config);
+    config.client.public_url = format_proxy_url(options.proxy_address, config);
+    if (!options.domain.empty()) {
+      assign_domain(config, host, options.domain, options.gateway_port);
+    }
   }
   return config;
 }
@@ -134,6 +106,7 @@ Result<std::vector<PlannedNode>> plan_nodes(const InitOptions& options) {
     TICKARENA_RETURN_IF_ERROR(
         validate_host(parse_host_and_port(proxy).value_or(HostAndPort{proxy}).host));
   }
+  TICKARENA_RETURN_IF_ERROR(validate_domain(options.domain));
   std::vector<PlannedNode> nodes;
   for (const NodeRole role : kNodeRoles) {
     const std::vector<std::string>& hosts = get_role_hosts(options, role);
@@ -206,8 +179,8 @@ Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std:
   }
   config.node_id = make_node_id(role, number);
   config.zone.clear();
-  for (std::string* address :
-       {&config.peer_address, &config.client.listen_address, &config.metrics.listen_address}) {
+  for (std::string* address : {&config.peer_address, &config.client.listen_address,
+                               &config.client.shared_address, &config.metrics.listen_address}) {
     if (const auto parts = parse_host_and_port(*address); parts && parts->host == model->host) {
       *address = format_address(host, parts->port);
     }
@@ -216,7 +189,9 @@ Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std:
     config.data_directory =
         fs::path(config.data_directory).replace_filename(fmt::format("sequencer-{}", number));
   }
-  config.client.public_url = format_public_url(find_proxy_address(nodes), config);
+  config.client.public_url = config.client.shared_address.empty()
+                                 ? format_proxy_url(find_proxy_address(nodes), config)
+                                 : format_domain_url(get_domain(config), config);
   // No URL can be derived from a wildcard listener.
   if (const auto listener = parse_host_and_port(config.client.listen_address);
       listener && listener->host != host && config.client.public_url.empty()) {
@@ -375,7 +350,7 @@ Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNo
     return files;
   }
   // Not from the cluster's CA: a browser that trusted the CA would trust it for every site.
-  const auto client_certificate = generate_certificate({client_hosts.begin(), client_hosts.end()});
+  const auto client_certificate = generate_certificate(list_certificate_names(nodes, client_hosts));
   TICKARENA_RETURN_IF_ERROR(client_certificate);
   for (const std::string& host : client_hosts) {
     files[root / "hosts" / host / "token.key"] = token_key;
@@ -440,6 +415,9 @@ Result<void> write_node_lists(const fs::path& root, const std::vector<PlannedNod
                               const pb::ClusterSecrets& secrets) {
   TICKARENA_RETURN_IF_ERROR(
       write_private_file(root / "prometheus-targets.json", format_prometheus_targets(nodes)));
+  if (const std::string records = format_dns_records(nodes); !records.empty()) {
+    TICKARENA_RETURN_IF_ERROR(write_private_file(root / "dns-records.txt", records));
+  }
   const std::string proxy_address = find_proxy_address(nodes);
   if (proxy_address.empty()) {
     return {};

@@ -26,6 +26,8 @@ struct InitOptions {
   bool is_metrics_network_trusted = false;
   uint16_t gateway_port = 8443;
   uint16_t router_port = 8444;
+  /// "name" or "name:port", under which gateways and routers share a port, by default 443.
+  std::string domain;
   /// "host" or "host:port" of a proxy configured as deploy/haproxy. Empty: clients reach the nodes.
   std::string proxy_address;
 };
@@ -35,6 +37,7 @@ struct InitOptions {
 ///     ca.crt, ca.key, prometheus-targets.json
 ///     hosts/<host>/ca.crt, <role>.toml, <role>.crt, <role>.key
 ///     hosts/<host>/token.key, tls.crt, tls.key    (hosts of a gateway or router)
+///     dns-records.txt                             (with a domain)
 ///     proxy/haproxy.cfg, tickarena-nodes.crt      (with a proxy)
 Result<void> initialize_cluster(const InitOptions& options, bool prints_json);
 

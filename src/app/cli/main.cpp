@@ -705,15 +705,19 @@ class CommandLine {
         "--metrics-trusted-network", init_.is_metrics_network_trusted,
         "Serve metrics on each host's address instead of loopback, without authentication");
     command.add_option("--gateway-port", init_.gateway_port, "Port of the web app and API");
-    command.add_option("--proxy-address", init_.proxy_address,
-                       "HOST[:PORT] of a proxy through which all clients connect");
+    CLI::Option* domain = command.add_option(
+        "--domain", init_.domain, "NAME[:PORT]; clients need only port 443 of NAME and *.NAME");
+    command
+        .add_option("--proxy-address", init_.proxy_address,
+                    "HOST[:PORT] of a proxy through which all clients connect")
+        ->excludes(domain);
     command.add_option("--router-port", init_.router_port, "Port of the view WebSocket");
     CLI::Option* adds_nodes =
         command.add_flag("--add", init_.adds_nodes,
                          "Add the nodes to the cluster in --output-directory, with its settings");
-    for (const char* name :
-         {"--state-directory", "--peer-port", "--metrics-port", "--metrics-trusted-network",
-          "--gateway-port", "--router-port", "--proxy-address", "--replication-factor"}) {
+    for (const char* name : {"--state-directory", "--peer-port", "--metrics-port",
+                             "--metrics-trusted-network", "--gateway-port", "--router-port",
+                             "--domain", "--proxy-address", "--replication-factor"}) {
       adds_nodes->excludes(name);
     }
     add_json_flag(command);

@@ -137,6 +137,9 @@ RuntimeOptions make_runtime_options(const NodeConfig& config) {
       config.peer_listen_address.empty() && inet_pton(AF_INET, host.c_str(), &ignored) == 1) {
     options.source_ip_address = host;
   }
+  options.shared_port = {.address = config.client.shared_address,
+                         .server_names = get_server_names(config),
+                         .fallback_address = config.client.fallback_address};
   if (config.role == NodeRole::kSimulator) {
     options.starts_compute_threads = true;
     options.initialize_background_thread = use_private_heap_arena;

@@ -12,6 +12,7 @@ pb::NodeDescription describe_node(const NodeConfig& config) {
   description.set_zone(get_zone(config));
   description.set_peer_address(config.peer_address);
   description.set_client_url(get_client_url(config));
+  description.set_link_url(config.client.link_url);
   return description;
 }
 

@@ -142,8 +142,7 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
         claims.link_id = result.link().link_id();
         claims.link_nonce = result.link().nonce();
         return authority_.sign_token(claims).map([&](const std::string& token) {
-          return api::make_token_response(token, claims, cluster_.get_description().client_url(),
-                                          notice);
+          return api::make_token_response(token, claims, cluster_.get_description(), notice);
         });
       });
   return {};

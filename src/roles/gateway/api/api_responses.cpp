@@ -186,7 +186,7 @@ HttpResponse make_experiment_list_response(const pb::ArenaDescription& arena,
 }
 
 HttpResponse make_token_response(const std::string& token, const TokenClaims& claims,
-                                 std::string_view gateway_url, std::string_view notice) {
+                                 const pb::NodeDescription& gateway, std::string_view notice) {
   Json body = {{"token", token},
                {"role", get_role_name(claims.role)},
                {"expires_at", claims.expires_at.time_since_epoch().count()}};
@@ -197,7 +197,9 @@ HttpResponse make_token_response(const std::string& token, const TokenClaims& cl
     body["id"] = claims.link_id;
   }
   if (claims.arena_id) {
-    body["url"] = fmt::format("{}/#token={}", gateway_url, token);
+    body["url"] =
+        fmt::format("{}/#token={}",
+                    gateway.link_url().empty() ? gateway.client_url() : gateway.link_url(), token);
   }
   return make_json_response(201, body);
 }

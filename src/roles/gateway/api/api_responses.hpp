@@ -30,7 +30,7 @@ struct JoinResult {
                                                          const pb::ExperimentList& list);
 /// Includes a share link to `gateway_url` if `claims` names an arena.
 [[nodiscard]] HttpResponse make_token_response(const std::string& token, const TokenClaims& claims,
-                                               std::string_view gateway_url,
+                                               const pb::NodeDescription& gateway,
                                                std::string_view notice = {});
 [[nodiscard]] HttpResponse make_join_response(const JoinResult& result);
 /// Omits the links that have expired at `wall_time`.

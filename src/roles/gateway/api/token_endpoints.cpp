@@ -34,9 +34,8 @@ Result<void> TokenEndpoints::create_token(const CallPointer& call) {
     const Result<void> authorized = confirmed.and_then([&] {
       return authority_.get_revocations()->check_credential(make_credential(call->claims));
     });
-    call->respond(authorized.map([&] {
-      return api::make_token_response(*token, *claims, cluster_.get_description().client_url());
-    }));
+    call->respond(authorized.map(
+        [&] { return api::make_token_response(*token, *claims, cluster_.get_description()); }));
   });
   return {};
 }
