@@ -15,6 +15,7 @@ ROLES = ("teacher", "student", "spectator")
 LINKS = {*ROLES, *(f"other {role}" for role in ROLES)}
 ARENA = "/v1/arenas/{id}"
 EXPERIMENT = ARENA + "/experiments/{experiment_id}"
+PROGRAM = ARENA + "/programs/{program_id}"
 # The permitted callers get an error other than 401 or 403, because the request cannot succeed.
 UNSATISFIABLE = object()
 
@@ -35,6 +36,14 @@ ENDPOINTS = [
     ("GET", ARENA + "/results", TEACHERS, UNSATISFIABLE),
     ("GET", ARENA + "/names", MEMBERS, None),
     ("POST", ARENA + "/names", TEACHERS, UNSATISFIABLE),
+    ("GET", ARENA + "/scene", MEMBERS - {"spectator"}, None),
+    ("GET", ARENA + "/scene/document", TEACHERS, None),
+    ("GET", ARENA + "/programs", MEMBERS - {"spectator"}, None),
+    ("POST", ARENA + "/programs", MEMBERS - {"spectator"}, UNSATISFIABLE),
+    ("GET", PROGRAM, MEMBERS - {"spectator"}, UNSATISFIABLE),
+    ("POST", PROGRAM, MEMBERS - {"spectator"}, UNSATISFIABLE),
+    ("DELETE", PROGRAM, MEMBERS - {"spectator"}, UNSATISFIABLE),
+    ("POST", ARENA + "/inputs", MEMBERS - {"spectator"}, UNSATISFIABLE),
     ("GET", ARENA + "/history", TEACHERS, None),
     ("GET", ARENA + "/file", TEACHERS, None),
     ("POST", ARENA + "/fork", OWNER, {}),

@@ -16,6 +16,7 @@
 #include "dst/forced_recovery.hpp"
 #include "dst/growth_schedule.hpp"
 #include "dst/identity_schedules.hpp"
+#include "dst/program_writer.hpp"
 #include "dst/stale_map_schedule.hpp"
 #include "dst/teacher.hpp"
 #include "world_support/match_scene.hpp"
@@ -175,6 +176,8 @@ class Scenario {
   void run_faults() {
     FaultInjector injector(harness_);
     add_account();
+    program_writer_ =
+        std::make_unique<ProgramWriter>(harness_, harness_.arenas.front().arena_id, "student-0");
     const Duration wake_delay = random_.draw_duration(0s, 3s);
     for (Participant& participant : harness_.participants) {
       // The change of engine version then happens during faults.
@@ -191,6 +194,7 @@ class Scenario {
         injector.advance();
       }
       teacher_.advance();
+      program_writer_->advance();
       std::ranges::for_each(accounts_, &Account::advance);
     };
     if ((schedule_ == nullptr || run_schedule()) && run_random_faults(injector)) {
@@ -209,6 +213,7 @@ class Scenario {
     harness_.run_for(random_.draw_duration(0s, 2s));
     if (schedule_->kind == ScheduleKind::kDataLoss) {
       accounts_.front().expect_data_loss();
+      program_writer_->expect_data_loss();
       // All that the teacher has stored then reaches every member, and must survive.
       teacher_.set_sending(false);
       harness_.run_until([&] { return !teacher_.has_pending_requests(); }, kProgressTimeout);
@@ -242,6 +247,7 @@ class Scenario {
     injects_faults_ = false;
     teacher_.set_sending(false);
     accounts_.back().set_sending(false);
+    program_writer_->stop_sending();
     injector.heal();
     if (!harness_.wait_for_recovery("after random faults")) {
       return false;
@@ -285,6 +291,7 @@ class Scenario {
     if (harness_.violations.empty()) {
       teacher_.check_resources(histories);
       std::ranges::for_each(accounts_, &Account::check_final_list);
+      program_writer_->check_final_version();
       if (const auto violation = harness_.disk_damage.check_repairs()) {
         harness_.violations.push_back(*violation);
       }
@@ -304,6 +311,7 @@ class Scenario {
   AdminClient admin_{harness_, "admin"};
   Teacher teacher_{harness_, admin_};
   std::deque<Account> accounts_;
+  std::unique_ptr<ProgramWriter> program_writer_;
   bool injects_faults_ = false;
 };
 

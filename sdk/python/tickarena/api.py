@@ -168,14 +168,33 @@ class Api:
         entries = self._list_all_items(f"/v1/arenas/{arena_id}/participants", "participants")
         return {entry["id"]: entry["name"] for entry in entries}
 
-    def get_results(self, arena_id: int, tick: int | None = None) -> JsonObject:
-        """Returns the ranking of each round of the match, after `tick` or else the newest tick."""
-        query = "" if tick is None else f"?tick={tick}"
+    def get_results(
+        self, arena_id: int, tick: int | None = None, has_inputs: bool = False
+    ) -> JsonObject:
+        """Returns the ranking of each round of the match, after `tick` or else the newest tick.
+
+        `has_inputs` adds each player's `programs` and `uses_keys`.
+        """
+        query = f"?inputs={str(has_inputs).lower()}" + ("" if tick is None else f"&tick={tick}")
         return self._request_json("GET", f"/v1/arenas/{arena_id}/results{query}")
 
-    def export_results(self, arena_id: int) -> str:
+    def export_results(self, arena_id: int, has_inputs: bool = False) -> str:
         """Returns the newest results as CSV."""
-        return send_request(self._link, "GET", f"/v1/arenas/{arena_id}/results?csv=true").decode()
+        path = f"/v1/arenas/{arena_id}/results?csv=true&inputs={str(has_inputs).lower()}"
+        return send_request(self._link, "GET", path).decode()
+
+    def get_scene(self, arena_id: int) -> bytes:
+        """Returns the arena's scene, for Simulation."""
+        return send_request(self._link, "GET", f"/v1/arenas/{arena_id}/scene")
+
+    def list_programs(self, arena_id: int) -> list[JsonObject]:
+        """Returns a student's own stored programs, or all for a teacher, without their sources."""
+        return list(self._request_json("GET", f"/v1/arenas/{arena_id}/programs")["programs"])
+
+    def get_program(self, arena_id: int, program_id: int, version: int = 0) -> JsonObject:
+        """Returns a stored program with its `source`. `version` 0 is the newest."""
+        path = f"/v1/arenas/{arena_id}/programs/{program_id}?version={version}"
+        return self._request_json("GET", path)
 
     def adjust_score(self, arena_id: int, amount: int, **fields: int | str) -> None:
         """`fields` has `participant_id` or `team`, and optionally `counter` and `round`."""

@@ -7,6 +7,7 @@ import {
   sendRequest,
 } from "./http.js";
 import type { MatchResults, ScoreCorrection } from "./match_types.js";
+import type { ProgramLanguage, ProgramSummary, StoredProgram } from "./program_types.js";
 import { type ErrorCode, type Permissions, type Role, TickarenaError } from "./types.js";
 
 /** The servers take a file only as fast as they replay it, for at most this long. */
@@ -286,16 +287,75 @@ export class Api {
     return new Map(entries.map(({ id, name }) => [id, name]));
   }
 
-  /** The ranking of each round of the arena's match, after `tick` or else the newest tick. */
-  getResults(arenaId: number, tick?: number): Promise<MatchResults> {
-    const query = tick === undefined ? "" : `?tick=${tick}`;
+  /**
+   * The ranking of each round of the arena's match, after `tick` or else the newest tick. `hasInputs`
+   * adds each player's programs and use of keys.
+   */
+  getResults(arenaId: number, tick?: number, { hasInputs = false } = {}): Promise<MatchResults> {
+    const query = `?inputs=${hasInputs}${tick === undefined ? "" : `&tick=${tick}`}`;
     return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}/results${query}`);
   }
 
   /** The newest results as CSV. */
-  async exportResults(arenaId: number): Promise<string> {
-    const path = `/v1/arenas/${arenaId}/results?csv=true`;
+  async exportResults(arenaId: number, { hasInputs = false } = {}): Promise<string> {
+    const path = `/v1/arenas/${arenaId}/results?csv=true&inputs=${hasInputs}`;
     return new TextDecoder().decode(await sendRequest(this.endpoint, "GET", path));
+  }
+
+  /** The arena's scene, for createSimulation(). */
+  getScene(arenaId: number): Promise<Uint8Array> {
+    return sendRequest(this.endpoint, "GET", `/v1/arenas/${arenaId}/scene`);
+  }
+
+  /** The text of a scene document that starts with the present bodies and joints, without rovers. */
+  async exportScene(arenaId: number): Promise<string> {
+    const path = `/v1/arenas/${arenaId}/scene/document`;
+    return new TextDecoder().decode(await sendRequest(this.endpoint, "GET", path));
+  }
+
+  /** A student's own programs, or all for a teacher. Programs need a participant's identity token. */
+  async listPrograms(arenaId: number): Promise<ProgramSummary[]> {
+    const path = `/v1/arenas/${arenaId}/programs`;
+    return (await requestJson<{ programs: ProgramSummary[] }>(this.endpoint, "GET", path)).programs;
+  }
+
+  /** `version` 0 is the newest. */
+  getProgram(arenaId: number, programId: number, version = 0): Promise<StoredProgram> {
+    const path = `/v1/arenas/${arenaId}/programs/${programId}?version=${version}`;
+    return requestJson(this.endpoint, "GET", path);
+  }
+
+  /** Fails with "conflict" if the participant has other text under that name. */
+  createProgram(
+    arenaId: number,
+    { name, language, source }: { name: string; language: ProgramLanguage; source: string },
+  ): Promise<ProgramSummary> {
+    const body = { name, language, source };
+    return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/programs`, body);
+  }
+
+  /** Fails with "conflict" if the newest version has other text and is not `baseVersion`. */
+  saveProgram(
+    arenaId: number,
+    programId: number,
+    { source, baseVersion }: { source: string; baseVersion: number },
+  ): Promise<ProgramSummary> {
+    const body = { source, base_version: baseVersion };
+    return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/programs/${programId}`, body);
+  }
+
+  deleteProgram(arenaId: number, programId: number): Promise<void> {
+    return requestChange(this.endpoint, "DELETE", `/v1/arenas/${arenaId}/programs/${programId}`);
+  }
+
+  /** Tells the teacher's results that a program, or keys, steered this participant in `round`. */
+  reportInput(
+    arenaId: number,
+    input: { round: number; programId?: number; version?: number; usesKeys?: boolean },
+  ): Promise<void> {
+    const { round, programId, version, usesKeys } = input;
+    const body = { round, program_id: programId, version, uses_keys: usesKeys };
+    return requestChange(this.endpoint, "POST", `/v1/arenas/${arenaId}/inputs`, body);
   }
 
   adjustScore(

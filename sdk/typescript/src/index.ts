@@ -28,6 +28,7 @@ export { joinArena, type JoinOptions } from "./join.js";
 export { loadReplay, type ReplayOptions } from "./load_replay.js";
 export type * from "./match_types.js";
 export type { Measurement, MeasureOptions, Replay } from "./replay.js";
+export type * from "./program_types.js";
 export { Robot } from "./robot.js";
 export { createSimulation, type Simulation, type SimulationOptions } from "./simulation.js";
 export * from "./types.js";

@@ -1,4 +1,5 @@
 // The JSON of src/simulation/match/report.hpp. docs/matches.md describes matches.
+import type { RoundInput } from "./program_types.js";
 import type { Vector } from "./types.js";
 
 export type MatchPhase = "lobby" | "countdown" | "running" | "finished";
@@ -89,7 +90,7 @@ export interface RoundResult {
   phase: MatchPhase;
   timeS: number;
   teams: (Team & Standing)[];
-  players: (PlayerStanding & { name: string })[];
+  players: (PlayerStanding & { name: string } & Partial<RoundInput>)[];
 }
 
 export interface MatchResults {

@@ -62,6 +62,7 @@ bool has_earlier_records(const pb::ArenaRecord& stored, const pb::ArenaRecord& c
          count_saved_commands(stored) <= count_saved_commands(current) &&
          stored.tail().first_tick() <= current.tail().first_tick() &&
          stored.access().settings_revision() <= current.access().settings_revision() &&
+         stored.programs().last_program_id() <= current.programs().last_program_id() &&
          continues_experiments(stored, current) &&
          continues_links(stored.access(), current.access()) &&
          continues_participants(stored, current);

@@ -6,6 +6,7 @@
 #include "base/limits.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/history_chunk.hpp"
+#include "history/records/program_records.hpp"
 #include "history/records/session_records.hpp"
 
 namespace tickarena {
@@ -73,7 +74,7 @@ Result<pb::ArenaRecord> parse_restored_record(ByteView content) {
   TICKARENA_RETURN_IF_ERROR(validate_chunk(arena->tail()));
   if (!has_consistent_ticks(*arena) || arena->arena_id() > limits::kArenaIdMax ||
       arena->missing_participant_count() > kParticipantCountMax ||
-      arena->properties().idempotency_key().empty()) {
+      !is_valid_program_store(arena->programs()) || arena->properties().idempotency_key().empty()) {
     return make_error(ErrorCode::kMalformed, "the record of arena_id={} is inconsistent",
                       arena->arena_id());
   }

@@ -381,6 +381,10 @@ void PartitionLeader::on_experiment_changed(const Result<pb::Experiment>& experi
 
 void PartitionLeader::on_access_changed(ArenaId arena_id, const pb::AccessChange& change,
                                         const Result<pb::AccessChangeResult>& result) {
+  if (change.has_program_change()) {
+    arena_service_.finish_access_change(result);
+    return;
+  }
   if (result && !change.has_created_link()) {
     // An arena without scheduled commands, sessions or watchers is dormant, and is dropped again.
     LiveArena& live_arena = wake_arena(*context_.state.find_arena(arena_id));

@@ -119,9 +119,36 @@ std::string_view get_name(const ParticipantNames& names, const Player& player) {
   return entry != names.end() ? entry->second : std::string_view();
 }
 
+const RoundInput& get_input(const RoundInputs& inputs, const Scoreboard& round,
+                            const Player& player) {
+  static const RoundInput kNoInput;
+  const auto entry = inputs.find({round.status.round, player.id});
+  return entry != inputs.end() ? entry->second : kNoInput;
+}
+
+/// Starts with a comma.
+std::string format_input_fields(const RoundInput& input) {
+  const auto format_run = [](const ProgramRun& run) {
+    return fmt::format(R"({{"id":{},"version":{},"name":{}}})", run.program_id, run.version,
+                       quote_text(run.name));
+  };
+  return fmt::format(R"(,"programs":{},"uses_keys":{})", format_array(input.runs, format_run),
+                     input.uses_keys);
+}
+
+/// Starts with a comma.
+std::string format_input_columns(const RoundInput& input) {
+  std::string programs;
+  for (const ProgramRun& run : input.runs) {
+    programs += fmt::format("{}{} v{}", programs.empty() ? "" : "; ", run.name, run.version);
+  }
+  return fmt::format(",{},{}", world::format_text_field(programs), int{input.uses_keys});
+}
+
 /// A result, for which `names` is not null, has names instead of held bodies and waiting players.
 std::string format_standings(const Definition& definition, const Scoreboard& scoreboard,
-                             const ParticipantNames* names) {
+                             const ParticipantNames* names,
+                             const std::optional<RoundInputs>& inputs = {}) {
   const auto format_score = [&](const Standing& standing, const Counters& counters) {
     return fmt::format(R"("rank":{},"score":{},"counters":[{}])", standing.rank, counters[0],
                        join_counters(definition, counters));
@@ -135,11 +162,13 @@ std::string format_standings(const Definition& definition, const Scoreboard& sco
   const auto format_player = [&](const Standing& standing) {
     const Player& player = scoreboard.players[standing.index];
     return fmt::format(
-        R"({{{},{},"team":{},{},"status":"{}","time_s":{}}})", format_participant_fields(player.id),
+        R"({{{},{},"team":{},{},"status":"{}","time_s":{}{}}})",
+        format_participant_fields(player.id),
         names != nullptr ? "\"name\":" + quote_text(get_name(*names, player))
                          : "\"held_body_id\":" + format_optional_id(player.held_body_id.value),
         format_team_name(definition, player.team), format_score(standing, player.counters),
-        get_status_name(player), has_end_time(player) ? format_seconds(player.end_clock) : "null");
+        get_status_name(player), has_end_time(player) ? format_seconds(player.end_clock) : "null",
+        inputs ? format_input_fields(get_input(*inputs, scoreboard, player)) : "");
   };
   return fmt::format(R"("round":{},"phase":"{}","teams":{},"players":{})", scoreboard.status.round,
                      kPhaseNames[static_cast<size_t>(scoreboard.status.phase)],
@@ -225,7 +254,8 @@ std::string format_event(const Definition& definition, const Event& event,
 
 std::string format_results_json(const Results& results, const ParticipantNames& names) {
   const auto format_round = [&](const Scoreboard& round) {
-    return fmt::format(R"({{{},"time_s":{}}})", format_standings(results.definition, round, &names),
+    return fmt::format(R"({{{},"time_s":{}}})",
+                       format_standings(results.definition, round, &names, results.inputs),
                        format_seconds(round.get_clock(results.step_count)));
   };
   return fmt::format(R"({{"tick":{},"counter_names":{},"omitted_round_count":{},"rounds":{}}})",
@@ -243,21 +273,22 @@ std::string format_results_csv(const Results& results, const ParticipantNames& n
   for (const std::string& name : definition.counter_names) {
     text += ',' + world::format_text_field(name);
   }
-  text += "\r\n";
+  text += results.inputs ? ",programs,uses_keys\r\n" : "\r\n";
   for (const Scoreboard& round : results.rounds) {
     for (const auto [index, rank] : rank_teams(round)) {
-      text +=
-          fmt::format("{},team,{},{},,,,,{}\r\n", round.status.round, rank, format_team(index + 1),
-                      join_counters(definition, round.team_counters[index]));
+      text += fmt::format(
+          "{},team,{},{},,,,,{}{}\r\n", round.status.round, rank, format_team(index + 1),
+          join_counters(definition, round.team_counters[index]), results.inputs ? ",," : "");
     }
     for (const auto [index, rank] : rank_players(round, /*includes_waiting=*/false)) {
       const Player& player = round.players[index];
       text += fmt::format(
-          "{},{},{},{},{},{},{},{},{}\r\n", round.status.round,
+          "{},{},{},{},{},{},{},{},{}{}\r\n", round.status.round,
           player.is_inherited() ? "inherited_player" : "player", rank, format_team(player.team),
           player.id.value % kInheritedIdOffset, world::format_text_field(get_name(names, player)),
           get_status_name(player), has_end_time(player) ? format_seconds(player.end_clock) : "",
-          join_counters(definition, player.counters));
+          join_counters(definition, player.counters),
+          results.inputs ? format_input_columns(get_input(*results.inputs, round, player)) : "");
     }
   }
   return text;

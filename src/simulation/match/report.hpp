@@ -22,6 +22,21 @@ using ParticipantNames = std::map<ParticipantId, std::string>;
 [[nodiscard]] std::string format_event(const Definition& definition, const Event& event,
                                        std::optional<Tick> tick = {});
 
+struct ProgramRun {
+  uint32_t program_id = 0;
+  uint32_t version = 0;
+  std::string name;
+};
+
+/// How a player's client says that it steered. It is not part of the world.
+struct RoundInput {
+  std::vector<ProgramRun> runs;
+  bool uses_keys = false;
+};
+
+/// By round and participant.
+using RoundInputs = std::map<std::pair<uint32_t, ParticipantId>, RoundInput>;
+
 struct Results {
   Definition definition;
   /// The tick after which the results were taken, and the world's step count then.
@@ -29,6 +44,8 @@ struct Results {
   uint64_t step_count = 0;
   /// Running or finished, in ascending order.
   std::vector<Scoreboard> rounds;
+  /// Only a cluster has them. Without them, results omit their fields and columns.
+  std::optional<RoundInputs> inputs;
 };
 
 [[nodiscard]] std::string format_results_json(const Results& results,

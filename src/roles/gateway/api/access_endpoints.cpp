@@ -7,6 +7,7 @@
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/api/match_endpoints.hpp"
 #include "roles/gateway/api/object_details.hpp"
+#include "simulation/scene/scene_export.hpp"
 #include "simulation/world/world.hpp"
 
 namespace tickarena {
@@ -297,12 +298,29 @@ Result<void> AccessEndpoints::inspect_objects(const CallPointer& call) {
   return inspect_world(call, api::format_object_details);
 }
 
+Result<void> AccessEndpoints::inspect_scene(const CallPointer& call) {
+  const auto copy_scene = [](const world::World& world) {
+    return Bytes(world.find_scene_bytes().value_or(""));
+  };
+  return inspect_world(call, copy_scene, "application/octet-stream");
+}
+
+Result<void> AccessEndpoints::export_scene(const CallPointer& call) {
+  return inspect_world(
+      call, [](const world::World& world) { return scene::export_scene(world).value_or(""); });
+}
+
 Result<void> AccessEndpoints::inspect_world(const CallPointer& call,
-                                            const ReplayJobs::WorldReader& format) {
-  const auto respond = [call](Result<Bytes> body) {
-    call->respond(body.map([](Bytes& text) {
-      return api::make_binary_response("application/json", std::move(text));
-    }));
+                                            const ReplayJobs::WorldReader& format,
+                                            const char* content_type) {
+  const auto respond = [call, content_type](Result<Bytes> body) {
+    if (body && body->empty()) {
+      body = make_error(ErrorCode::kConflict,
+                        "arena_id={} has an older engine version, which changes when it next runs",
+                        call->arena_id);
+    }
+    call->respond(body.map(
+        [&](Bytes& text) { return api::make_binary_response(content_type, std::move(text)); }));
   };
   const Tick tick = get_current_tick(call->arena);
   verification_waiter_.wait_for_tick(

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/compression.hpp"
 #include "base/hash.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
@@ -459,6 +460,75 @@ Result<uint8_t> find_team_number(const match::Definition& definition, std::strin
   std::vector<std::string> names(definition.teams.size());
   std::ranges::transform(definition.teams, names.begin(), &match::Team::name);
   return find_name_index("team", name, names).map([](uint8_t index) { return ++index; });
+}
+
+Result<pb::Program> parse_program_request(ByteView body, bool is_creation) {
+  constexpr size_t kProgramNameBytesMax = 128;
+  const Result<json> object = is_creation ? parse_object(body, {"name", "language", "source"})
+                                          : parse_object(body, {"base_version", "source"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  for (const char* name : {"source", is_creation ? "language" : "base_version"}) {
+    if (!object->contains(name)) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is missing", name);
+    }
+  }
+  const Result<std::string> source = read_string(*object, "source");
+  TICKARENA_RETURN_IF_ERROR(source);
+  if (source->size() > kProgramSourceBytesMax) {
+    return make_error(ErrorCode::kTooLarge, "source has {} bytes; the maximum is {}",
+                      source->size(), kProgramSourceBytesMax);
+  }
+  const Result<uint64_t> base_version = read_integer(*object, "base_version", 0, INT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(base_version);
+  pb::Program program;
+  if (is_creation) {
+    const Result<std::string> name = read_string(*object, "name").and_then(refuse_blank_name);
+    TICKARENA_RETURN_IF_ERROR(name);
+    if (name->empty() || name->size() > kProgramNameBytesMax || has_control_character(*name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "name must have 1 to {} bytes and no control characters",
+                        kProgramNameBytesMax);
+    }
+    const json& language = object->at("language");
+    if (language != "javascript" && language != "python" && language != "blocks") {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "language={:.40} is not one of javascript, python, blocks",
+                        language.dump());
+    }
+    program.set_name(*name);
+    program.set_language(language.get<std::string>());
+  }
+  pb::ProgramVersion& version = *program.add_versions();
+  version.set_version(static_cast<uint32_t>(*base_version));
+  version.set_frame(compress_blob(*source));
+  return program;
+}
+
+Result<pb::RoundInput> parse_input_request(ByteView body) {
+  const Result<json> object = parse_object(body, {"round", "program_id", "version", "uses_keys"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<uint64_t> round = read_integer(*object, "round", 0, UINT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(round);
+  const Result<uint64_t> program_id = read_integer(*object, "program_id", 0, UINT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(program_id);
+  const Result<uint64_t> version = read_integer(*object, "version", 0, UINT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(version);
+  const json uses_keys = object->value("uses_keys", json(false));
+  if (*round == 0 || !uses_keys.is_boolean() || (*program_id == 0) != (*version == 0) ||
+      (*program_id == 0 && uses_keys == false)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the body needs a round from 1, and program_id with version, or uses_keys=true");
+  }
+  pb::RoundInput input;
+  input.set_round(static_cast<uint32_t>(*round));
+  input.set_uses_keys(uses_keys.get<bool>());
+  if (*program_id != 0) {
+    pb::ProgramRun& run = *input.add_runs();
+    run.set_program_id(static_cast<uint32_t>(*program_id));
+    run.set_version(static_cast<uint32_t>(*version));
+  }
+  return input;
 }
 
 Result<pb::AccessChange> parse_names_request(ByteView body) {

@@ -58,6 +58,10 @@ Result<void> validate_name(std::string name);
 [[nodiscard]] Result<Bytes> parse_action_request(ByteView body,
                                                  const match::Definition* definition = nullptr);
 [[nodiscard]] Result<pb::AccessChange> parse_names_request(ByteView body);
+inline constexpr size_t kProgramSourceBytesMax = 128 << 10;
+/// The result has one version, with the compressed source and the number of the version to replace.
+[[nodiscard]] Result<pb::Program> parse_program_request(ByteView body, bool is_creation);
+[[nodiscard]] Result<pb::RoundInput> parse_input_request(ByteView body);
 [[nodiscard]] Result<uint8_t> find_team_number(const match::Definition& definition,
                                                std::string_view name);
 /// The body names a subject, or has a token that `authority` accepts. Its `revoked_at` is limited

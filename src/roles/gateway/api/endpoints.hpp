@@ -10,6 +10,7 @@
 #include "roles/gateway/api/join_endpoint.hpp"
 #include "roles/gateway/api/match_endpoints.hpp"
 #include "roles/gateway/api/node_endpoints.hpp"
+#include "roles/gateway/api/program_endpoints.hpp"
 #include "roles/gateway/api/token_endpoints.hpp"
 
 namespace tickarena {
@@ -27,6 +28,7 @@ struct Endpoints {
         arenas(environment, cluster, requester, directory, controller, creator, quotas),
         access(environment, cluster, authority, requester, replays, verification_waiter),
         matches(environment, requester, replays, verification_waiter),
+        programs(environment, requester),
         join(environment, cluster, authority),
         experiments(environment, requester, directory, creator, replays, verification_waiter),
         imports(environment, cluster, requester, creator),
@@ -36,8 +38,8 @@ struct Endpoints {
 
   template <typename Group>
   Group& get_group() {
-    return std::get<Group&>(
-        std::tie(arenas, access, matches, join, experiments, imports, backups, tokens, nodes));
+    return std::get<Group&>(std::tie(arenas, access, matches, programs, join, experiments, imports,
+                                     backups, tokens, nodes));
   }
 
   ArenaRequester requester;
@@ -50,6 +52,7 @@ struct Endpoints {
   ArenaEndpoints arenas;
   AccessEndpoints access;
   MatchEndpoints matches;
+  ProgramEndpoints programs;
   JoinEndpoint join;
   ExperimentEndpoints experiments;
   ImportEndpoint imports;

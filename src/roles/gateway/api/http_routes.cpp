@@ -15,6 +15,8 @@ constexpr size_t kSceneBodyBytesMax = 2 * limits::kSceneBytesMax;
 constexpr size_t kRosterBodyBytesMax = 32 << 10;
 /// Holds the names of 1,000 participants.
 constexpr size_t kNamesBodyBytesMax = 256 << 10;
+/// Holds a source of the maximum size in which every other character is escaped.
+constexpr size_t kProgramBodyBytesMax = 256 << 10;
 /// Below the log's limit for uncommitted entries.
 constexpr size_t kRestoreBodyBytesMax = size_t{15} << 20;
 
@@ -68,6 +70,22 @@ std::span<const ApiRoute> get_api_routes() {
        call_member<&MatchEndpoints::list_approved_names>},
       {"POST", "/v1/arenas/{id}/names", kTeacher, kArena,
        call_member<&MatchEndpoints::approve_names>, kNone, kNamesBodyBytesMax},
+      {"GET", "/v1/arenas/{id}/scene", kStudent, kArena,
+       call_member<&AccessEndpoints::inspect_scene>},
+      {"GET", "/v1/arenas/{id}/scene/document", kTeacher, kArena,
+       call_member<&AccessEndpoints::export_scene>},
+      {"GET", "/v1/arenas/{id}/programs", kStudent, kArena,
+       call_member<&ProgramEndpoints::list_programs>},
+      {"POST", "/v1/arenas/{id}/programs", kStudent, kArena,
+       call_member<&ProgramEndpoints::save_program>, kNone, kProgramBodyBytesMax},
+      {"GET", "/v1/arenas/{id}/programs/{program_id}", kStudent, kArena,
+       call_member<&ProgramEndpoints::inspect_program>},
+      {"POST", "/v1/arenas/{id}/programs/{program_id}", kStudent, kArena,
+       call_member<&ProgramEndpoints::save_program>, kNone, kProgramBodyBytesMax},
+      {"DELETE", "/v1/arenas/{id}/programs/{program_id}", kStudent, kArena,
+       call_member<&ProgramEndpoints::delete_program>},
+      {"POST", "/v1/arenas/{id}/inputs", kStudent, kArena,
+       call_member<&ProgramEndpoints::report_input>},
       {"GET", "/v1/arenas/{id}/history", kTeacher, kArena,
        call_member<&ExperimentEndpoints::export_history>},
       {"POST", "/v1/arenas/{id}/experiments", kTeacher, kArena,

@@ -4,6 +4,7 @@
 
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
+#include "roles/gateway/api/program_endpoints.hpp"
 #include "simulation/world/world.hpp"
 
 namespace tickarena {
@@ -63,6 +64,7 @@ void load_match_definition(ReplayJobs& replays, const CallPointer& call,
 Result<void> MatchEndpoints::inspect_results(const CallPointer& call) {
   const Result<bool> is_csv = api::parse_query_flag(call->request, "csv");
   TICKARENA_RETURN_IF_ERROR(is_csv);
+  TICKARENA_RETURN_IF_ERROR(api::parse_query_flag(call->request, "inputs"));
   const uint64_t newest_tick = get_current_tick(call->arena).value;
   const Result<uint64_t> tick =
       api::parse_query_integer(call->request, "tick", newest_tick, newest_tick);
@@ -79,9 +81,11 @@ Result<void> MatchEndpoints::inspect_results(const CallPointer& call) {
 }
 
 void MatchEndpoints::send_results(const CallPointer& call, Tick tick, bool is_csv) {
-  load_participant_names(call, {}, [=, this](const match::ParticipantNames& names) {
-    const auto format_results = [names, is_csv](const world::World& world) {
-      const match::Results results = world.collect_results().value();
+  const auto send = [=, this](const match::ParticipantNames& names,
+                              const std::optional<match::RoundInputs>& inputs) {
+    const auto format_results = [names, inputs, is_csv](const world::World& world) {
+      match::Results results = world.collect_results().value();
+      results.inputs = inputs;
       return is_csv ? match::format_results_csv(results, names)
                     : match::format_results_json(results, names);
     };
@@ -91,6 +95,14 @@ void MatchEndpoints::send_results(const CallPointer& call, Tick tick, bool is_cs
                                          std::move(text));
       }));
     });
+  };
+  load_participant_names(call, {}, [=, this](const match::ParticipantNames& names) {
+    if (!api::parse_query_flag(call->request, "inputs").value_or(false)) {
+      send(names, std::nullopt);
+      return;
+    }
+    load_round_inputs(requester_, call,
+                      [send, names](const match::RoundInputs& inputs) { send(names, inputs); });
   });
 }
 

@@ -6,6 +6,7 @@
 #include "base/assert.hpp"
 #include "base/limits.hpp"
 #include "history/records/access_records.hpp"
+#include "history/records/program_records.hpp"
 #include "log/consensus/configuration.hpp"
 #include "roles/sequencer/administration/home_scan.hpp"
 #include "roles/sequencer/state/lost_blobs.hpp"
@@ -73,6 +74,8 @@ ArenaId get_arena_id(const pb::ArenaRequest& request) {
       return {request.links_arena_id()};
     case pb::ArenaRequest::kParticipantNames:
       return {request.participant_names().arena_id()};
+    case pb::ArenaRequest::kProgramQuery:
+      return {request.program_query().arena_id()};
     case pb::ArenaRequest::kRosterArenaId:
       return {request.roster_arena_id()};
     case pb::ArenaRequest::kOfflineStudents:
@@ -212,7 +215,7 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
                         message.has_experiment_list() || message.has_roster() ||
                         message.has_link_list() || message.has_offline_students() ||
                         message.has_entry_list() || message.has_report() ||
-                        message.has_participant_names();
+                        message.has_participant_names() || message.has_programs();
   network_->send(gateway_id_, channel_, message, is_large ? Lane::kBulk : Lane::kLive);
 }
 
@@ -411,6 +414,12 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
     roster_service_.request_roster(arena_id, responder);
   } else if (request.has_participant_names()) {
     responder.send(list_participant_names(*arena, request.participant_names()));
+  } else if (request.has_program_query()) {
+    responder.send(read_programs(*arena, request.program_query()).map([](pb::ProgramStore store) {
+      pb::ArenaResponse response;
+      *response.mutable_programs() = std::move(store);
+      return response;
+    }));
   } else if (request.has_offline_students()) {
     roster_service_.request_offline_students(request.offline_students(), responder);
   } else if (request.has_links_arena_id()) {
