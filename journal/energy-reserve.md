@@ -35,7 +35,8 @@ the debt is repaid, or at once after an edit or under power. The period lets an 
 | Both solvers suspend them, but the kernels' joints stay soft | 2; a joint of 420407 ends 2.2 cm open |
 | All constraints suspend them (chosen) | 2; that joint ends 1 mm open |
 
-Resuming after 32 steps despite a debt, and clearing the impulses at a second revert, changed nothing that mattered.
+Resuming after 32 steps despite a debt changed nothing that mattered. Clearing the impulses at a second revert seemed needless too, until
+1 of 10,000 seeds (2002347) stalled without corrections: in a jointed pile with mass ratios of 1,000, the warm start alone did the work.
 The gap of 3.5 cm in 709310 was wrongly attributed to the bound. It opens later, with a positive reserve, when the linkage is part of a pile and its
 joints are soft: 7 of 2,400 seeds without any revert end with over 2 cm.
 

@@ -442,6 +442,13 @@ bool EnergyGuard::revert_obstacles(State& state, const Workspace& workspace, con
 
 void EnergyGuard::revert_corrections(State& state, Workspace& workspace, const Island& island) {
   const IndexRange bodies = workspace.island_table.get_bodies(island);
+  // Without corrections, the gain is the work of a warm start that the kernels have not converged.
+  for (const BodyIndex index : bodies) {
+    if (state.uncorrected_bodies.contains(index)) {
+      clear_impulses(state, workspace, island);
+      break;
+    }
+  }
   suspend_corrections(state, bodies);
   solved_bodies_.clear();
   save_solved_bodies(state, bodies);

@@ -68,7 +68,7 @@ TEST(Invariants, HoldWhenCorrectionsDoMoreWorkThanTheKineticEnergy) {
 }
 
 TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
-  run_trials(0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310}, [](Trial& trial) {
+  run_trials(0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310, 2'002'347}, [](Trial& trial) {
     RandomScene scene(trial, 30);
     add_struck_linkage(scene, trial);
     scene.add_static_bodies();
@@ -77,7 +77,7 @@ TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
     std::vector<Vector2> positions(engine.get_body_index_limit());
     int stalled_step_count = 0;
     int stalled_step_count_max = 0;
-    for (int step = 0; step < 2 * kStepCount; ++step) {
+    for (int step = 0; step < 3 * kStepCount; ++step) {
       engine.step();
       checker.check_step();
       // A reverted step leaves every body of its island at exactly the same position.
