@@ -4,6 +4,7 @@
 
 #include "simulation/formats/polygon.hpp"
 #include "simulation/physics/queries.hpp"
+#include "simulation/physics/resting_digest.hpp"
 #include "simulation/physics/sleep.hpp"
 #include "simulation/physics/state_hash.hpp"
 #include "simulation/physics/workspace.hpp"
@@ -110,6 +111,7 @@ void reserve_body_arrays(State& state, uint32_t count) {
   state.bodies.reserve(capacity);
   state.bounds.reserve(capacity);
   state.properties.reserve(capacity);
+  state.resting_digests.reserve(capacity);
   state.body_ids.reserve(capacity);
   state.tree.reserve(capacity);
 }
@@ -132,6 +134,7 @@ void resize_body_arrays(State& state) {
   state.bodies.resize(index_limit);
   state.bounds.resize(index_limit);
   state.properties.resize(index_limit);
+  state.resting_digests.resize(index_limit);
 }
 
 void initialize_body(State& state, BodyId id, BodyIndex index, const BodyDefinition& definition) {
@@ -187,6 +190,7 @@ void register_body(State& state, BodyIndex index) {
   state.resting_hash += hash_body_constants(state, index);
   if (is_static) {
     state.resting_hash += hash_resting_body(state, index);
+    store_resting_digest(state, index);
   } else {
     state.awake_bodies.insert(index);
   }
@@ -289,6 +293,7 @@ void Engine::remove_body(BodyIndex index) {
   properties = {.pair_count = properties.pair_count};
   state.bodies[index] = {};
   state.bounds[index] = {};
+  store_resting_digest(state, index);
 }
 
 Result<void> Engine::validate_position(BodyIndex index, Vector2 position) const {

@@ -172,6 +172,9 @@ void prepare_contacts(const State& state, Workspace& workspace) {
   store.byte_count = 0;
   store.contact_count = 0;
   store.iteration_count_max = 0;
+  // A batch has at most one contact of each body.
+  workspace.contact_target =
+      select_kernel_target(std::min(state.contact_count, state.moved_body_count));
   prepare_new_contacts(state, workspace);
 }
 
@@ -185,20 +188,20 @@ void prepare_new_contacts(const State& state, Workspace& workspace) {
   store.batch_addresses.reserve(store.contact_addresses.size());
   const std::span<const ContactGraph::Group> groups = workspace.graph.build_groups(
       workspace.stiffness_selector.select_factors(state, workspace, first_index));
-  HWY_DYNAMIC_DISPATCH(append_batches)(state, workspace, groups);
+  TICKARENA_DISPATCH(workspace.contact_target, append_batches)(state, workspace, groups);
 }
 
 void update_contacts(const State& state, Workspace& workspace,
                      std::span<const uint16_t> contact_indices) {
-  HWY_DYNAMIC_DISPATCH(update_batches)(state, workspace, contact_indices);
+  TICKARENA_DISPATCH(workspace.contact_target, update_batches)(state, workspace, contact_indices);
 }
 
 void update_contact_separations(Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(update_batch_separations)(workspace);
+  TICKARENA_DISPATCH(workspace.contact_target, update_batch_separations)(workspace);
 }
 
 void store_contact_impulses(State& state, Workspace& workspace, const Island& island) {
-  HWY_DYNAMIC_DISPATCH(store_lane_impulses)(state, workspace, island);
+  TICKARENA_DISPATCH(workspace.contact_target, store_lane_impulses)(state, workspace, island);
 }
 
 }  // namespace tickarena::physics

@@ -335,15 +335,15 @@ HWY_EXPORT(solve_batches);
 HWY_EXPORT(finish_batches);
 
 void warm_start_contacts(Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(warm_start_batches)(workspace);
+  TICKARENA_DISPATCH(workspace.contact_target, warm_start_batches)(workspace);
 }
 
 void solve_contacts(const State& state, Workspace& workspace, SolverPass pass) {
-  HWY_DYNAMIC_DISPATCH(solve_batches)(state, workspace, pass);
+  TICKARENA_DISPATCH(workspace.contact_target, solve_batches)(state, workspace, pass);
 }
 
 void finish_contacts(State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(finish_batches)(state, workspace);
+  TICKARENA_DISPATCH(workspace.contact_target, finish_batches)(state, workspace);
 }
 
 }  // namespace tickarena::physics

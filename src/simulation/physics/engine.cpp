@@ -2,6 +2,7 @@
 
 #include "simulation/physics/bodies.hpp"
 #include "simulation/physics/memory.hpp"
+#include "simulation/physics/resting_digest.hpp"
 #include "simulation/physics/state.hpp"
 #include "simulation/physics/state_hash.hpp"
 
@@ -34,8 +35,9 @@ Statistics Engine::get_statistics() const {
   size_t memory_bytes =
       sizeof(State) + state.body_ids.get_memory_bytes() + state.joint_ids.get_memory_bytes() +
       state.tree.get_memory_bytes() + state.pair_keys.get_memory_bytes() +
-      sum_capacity_bytes(state.bodies, state.bounds, state.properties, state.polygons,
-                         state.free_polygon_indices, state.joints, state.moved_bodies);
+      sum_capacity_bytes(state.bodies, state.bounds, state.properties, state.resting_digests,
+                         state.polygons, state.free_polygon_indices, state.joints,
+                         state.moved_bodies);
   for (const PairList& list : state.pair_lists) {
     memory_bytes += sum_capacity_bytes(list.pairs, list.materials);
   }
@@ -63,6 +65,7 @@ BodyId Engine::get_body_id(BodyIndex index) const {
 }
 
 Pose Engine::get_pose(BodyIndex index) const {
+  verify_resting_body(*state_, index);
   const Body& body = state_->bodies[index];
   return {body.transform.position, body.motion.angle};
 }

@@ -181,7 +181,8 @@ class Engine {
   [[nodiscard]] bool is_position_full(Vector2 position) const;
 
   /// Hashes everything that affects a later step. Memory corruption changes the hash at once if it
-  /// is in a pose or velocity, and otherwise within 512 steps.
+  /// is in the pose or velocity of an awake body, or of another one that has been read since, and
+  /// otherwise within 512 steps.
   [[nodiscard]] uint64_t compute_hash() const;
   /// Rereads a few bodies and joints. 512 consecutive values of `window_index` cover all of them,
   /// so that an engine that does not step can be checked.

@@ -147,12 +147,13 @@ HWY_EXPORT(find_batch_impacts);
 HWY_EXPORT(find_contact_impacts);
 
 void find_impacts(const State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(find_batch_impacts)(state, workspace);
+  TICKARENA_DISPATCH(workspace.contact_target, find_batch_impacts)(state, workspace);
 }
 
 void find_impacts(const State& state, Workspace& workspace,
                   std::span<const uint16_t> contact_indices) {
-  HWY_DYNAMIC_DISPATCH(find_contact_impacts)(state, workspace, contact_indices);
+  TICKARENA_DISPATCH(workspace.contact_target, find_contact_impacts)(state, workspace,
+                                                                     contact_indices);
 }
 
 }  // namespace tickarena::physics

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+
+#include "simulation/physics/kernel_target.hpp"
 #include "simulation/physics/simd_targets.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -13,6 +17,10 @@ namespace tickarena::physics::HWY_NAMESPACE {
 
 int64_t get_kernel_target() {
   return HWY_TARGET;
+}
+
+size_t get_lane_count() {
+  return HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128 ? 1 : HWY_LANES(int32_t);
 }
 
 }  // namespace tickarena::physics::HWY_NAMESPACE
@@ -34,6 +42,44 @@ const std::vector<int64_t>& get_targets() {
 }  // namespace
 
 HWY_EXPORT(get_kernel_target);
+HWY_EXPORT(get_lane_count);
+
+namespace {
+
+/// By the argument of select_kernel_target(); the last element is for all greater ones.
+using TargetTable = std::array<KernelTarget, 17>;
+
+/// Uses `widest_target` and the narrower ones.
+TargetTable make_target_table([[maybe_unused]] int64_t widest_target) {
+  TargetTable table{};
+#if (HWY_TARGETS & (HWY_TARGETS - 1)) != 0
+  // Highway lists the targets from the best to the worst.
+  for (const int64_t target : get_targets()) {
+    hwy::ChosenTarget chosen;
+    chosen.Update(target);
+    const KernelTarget index{static_cast<uint8_t>(chosen.GetIndex())};
+    const size_t lane_count = TICKARENA_DISPATCH(index, get_lane_count)();
+    if (target == widest_target) {
+      table.fill(index);
+    } else if (target > widest_target) {
+      std::fill_n(table.begin(), lane_count + 1, index);
+    }
+  }
+#endif
+  return table;
+}
+
+TargetTable& get_target_table() {
+  static TargetTable table = make_target_table(get_targets().front());
+  return table;
+}
+
+}  // namespace
+
+KernelTarget select_kernel_target(size_t lane_count) {
+  const TargetTable& table = get_target_table();
+  return table[std::min(lane_count, table.size() - 1)];
+}
 
 std::vector<std::string> list_instruction_sets() {
   std::vector<std::string> names;
@@ -53,6 +99,7 @@ Result<void> select_instruction_set(std::string_view name) {
 #ifndef HWY_COMPILE_ONLY_STATIC
       hwy::SetSupportedTargetsForTest(target);
 #endif
+      get_target_table() = make_target_table(target);
       return {};
     }
   }

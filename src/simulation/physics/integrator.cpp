@@ -504,7 +504,7 @@ void store_body_batches(State& state, Workspace& workspace) {
   }
 }
 
-Vector2 compute_one_rotation(Angle angle) {
+[[maybe_unused]] Vector2 compute_one_rotation(Angle angle) {
   const PointVector rotation = compute_rotation(IntVector(static_cast<int32_t>(angle)));
   int32_t cosines[kLaneCount];
   int32_t sines[kLaneCount];
@@ -528,38 +528,38 @@ HWY_EXPORT(absorb_impact_batches);
 HWY_EXPORT(displace_body_batches);
 HWY_EXPORT(move_body_batches);
 HWY_EXPORT(store_body_batches);
-HWY_EXPORT(compute_one_rotation);
 
 void refit_boxes(State& state) {
-  HWY_DYNAMIC_DISPATCH(refit_box_batches)(state);
+  TICKARENA_DISPATCH(select_kernel_target(state.moved_body_count), refit_box_batches)(state);
 }
 
 void begin_integration(const State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(load_body_batches)(state, workspace);
+  workspace.body_target = select_kernel_target(state.moved_body_count);
+  TICKARENA_DISPATCH(workspace.body_target, load_body_batches)(state, workspace);
 }
 
 void extend_integration(const State& state, Workspace& workspace, uint32_t previous_count) {
-  HWY_DYNAMIC_DISPATCH(extend_body_batches)(state, workspace, previous_count);
+  TICKARENA_DISPATCH(workspace.body_target, extend_body_batches)(state, workspace, previous_count);
 }
 
 void begin_substep(const State& state, Workspace& workspace, bool is_first) {
-  HWY_DYNAMIC_DISPATCH(accelerate_body_batches)(state, workspace, is_first);
+  TICKARENA_DISPATCH(workspace.body_target, accelerate_body_batches)(state, workspace, is_first);
 }
 
 void toggle_warm_start_tracking(const State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(toggle_body_batches)(state, workspace);
+  TICKARENA_DISPATCH(workspace.body_target, toggle_body_batches)(state, workspace);
 }
 
 void absorb_impacts(const State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(absorb_impact_batches)(state, workspace);
+  TICKARENA_DISPATCH(workspace.body_target, absorb_impact_batches)(state, workspace);
 }
 
 void integrate_displacements(const State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(displace_body_batches)(state, workspace);
+  TICKARENA_DISPATCH(workspace.body_target, displace_body_batches)(state, workspace);
 }
 
 void update_transforms(State& state, Workspace& workspace, bool is_final) {
-  HWY_DYNAMIC_DISPATCH(move_body_batches)(state, workspace, is_final);
+  TICKARENA_DISPATCH(workspace.body_target, move_body_batches)(state, workspace, is_final);
 }
 
 void finish_integration(State& state, Workspace& workspace) {
@@ -568,11 +568,11 @@ void finish_integration(State& state, Workspace& workspace) {
       workspace.impact_bodies[index] = {};
     }
   }
-  HWY_DYNAMIC_DISPATCH(store_body_batches)(state, workspace);
+  TICKARENA_DISPATCH(workspace.body_target, store_body_batches)(state, workspace);
 }
 
 Vector2 compute_rotation(Angle angle) {
-  return HWY_DYNAMIC_DISPATCH(compute_one_rotation)(angle);
+  return HWY_STATIC_DISPATCH(compute_one_rotation)(angle);
 }
 
 }  // namespace tickarena::physics

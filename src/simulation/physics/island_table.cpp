@@ -40,7 +40,8 @@ inline void IslandTable::link_contact(const State& state, ContactGraph::Contact 
   if (material.immovable_mask == 0) {
     island.is_coupled = true;
   } else if (const BodyIndex index = material.share_a == 0 ? contact.index_a : contact.index_b;
-             state.properties[index].type == BodyType::kKinematic) {
+             state.bodies[index].extent.inverse_gyration_radius != 0) {
+    // That field identifies a kinematic body without a cache miss for its properties.
     island.touches_kinematic_body = true;
     island.touches_turning_kinematic_body |=
         std::abs(state.bodies[index].motion.spin) > kTurningSpinMin;

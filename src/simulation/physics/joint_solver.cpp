@@ -407,10 +407,6 @@ HWY_EXPORT(find_opened_lanes);
 HWY_EXPORT(import_joint_lane);
 HWY_EXPORT(finish_joint_batches);
 
-// The baseline target is scalar on x86, which is fastest while most lanes would be unused.
-#define TICKARENA_DISPATCH_JOINTS(function) \
-  (workspace.has_few_joints ? HWY_STATIC_DISPATCH(function) : HWY_DYNAMIC_DISPATCH(function))
-
 void prepare_joints(State& state, Workspace& workspace) {
   workspace.joint_batch_count = 0;
   workspace.powered_bodies.clear();
@@ -418,34 +414,38 @@ void prepare_joints(State& state, Workspace& workspace) {
 }
 
 void add_joints(State& state, Workspace& workspace, std::span<const uint16_t> joint_indices) {
-  constexpr uint32_t kFewJointCountMax = 3;
+  // The joints of one body have different colors, and those of different types different batches.
+  constexpr size_t kScalarJointCountMax = 3;
   if (workspace.joint_batch_count == 0) {
-    workspace.has_few_joints = joint_indices.size() <= kFewJointCountMax;
+    workspace.joint_target = select_kernel_target(
+        joint_indices.size() <= kScalarJointCountMax ? 1 : joint_indices.size());
   }
   if (!joint_indices.empty()) {
-    TICKARENA_DISPATCH_JOINTS(prepare_joint_batches)(state, workspace, joint_indices);
+    TICKARENA_DISPATCH(workspace.joint_target, prepare_joint_batches)(state, workspace,
+                                                                      joint_indices);
   }
 }
 
 void update_joint_rows(const State& state, Workspace& workspace) {
-  TICKARENA_DISPATCH_JOINTS(update_joint_batches)(state, workspace);
+  TICKARENA_DISPATCH(workspace.joint_target, update_joint_batches)(state, workspace);
 }
 
 void rebuild_joint_rows(const State& state, Workspace& workspace, uint32_t joint_index,
                         JointBatchSet& rebuilt_batches) {
-  TICKARENA_DISPATCH_JOINTS(rebuild_joint_batch)(state, workspace, joint_index, rebuilt_batches);
+  TICKARENA_DISPATCH(workspace.joint_target, rebuild_joint_batch)(state, workspace, joint_index,
+                                                                  rebuilt_batches);
 }
 
 void warm_start_joints(Workspace& workspace) {
-  TICKARENA_DISPATCH_JOINTS(warm_start_joint_batches)(workspace);
+  TICKARENA_DISPATCH(workspace.joint_target, warm_start_joint_batches)(workspace);
 }
 
 void solve_joints(Workspace& workspace, SolverPass pass) {
-  TICKARENA_DISPATCH_JOINTS(solve_joint_batches)(workspace, pass);
+  TICKARENA_DISPATCH(workspace.joint_target, solve_joint_batches)(workspace, pass);
 }
 
 void export_joint_rows(Workspace& workspace, uint32_t joint_index, JointRows& rows) {
-  TICKARENA_DISPATCH_JOINTS(export_joint_lane)(workspace, joint_index, rows);
+  TICKARENA_DISPATCH(workspace.joint_target, export_joint_lane)(workspace, joint_index, rows);
 }
 
 JointRows export_joint_rows(Workspace& workspace, uint32_t joint_index) {
@@ -455,20 +455,21 @@ JointRows export_joint_rows(Workspace& workspace, uint32_t joint_index) {
 }
 
 JointErrors get_joint_errors(Workspace& workspace, uint32_t joint_index) {
-  return TICKARENA_DISPATCH_JOINTS(measure_joint_lane)(workspace, joint_index);
+  return TICKARENA_DISPATCH(workspace.joint_target, measure_joint_lane)(workspace, joint_index);
 }
 
 void find_opened_joints(Workspace& workspace, Fixed error_min, BodySet& bodies) {
-  TICKARENA_DISPATCH_JOINTS(find_opened_lanes)(workspace, error_min, bodies);
+  TICKARENA_DISPATCH(workspace.joint_target, find_opened_lanes)(workspace, error_min, bodies);
 }
 
 void set_joint_impulse(Workspace& workspace, uint32_t joint_index, uint32_t row_index,
                        Fixed impulse) {
-  TICKARENA_DISPATCH_JOINTS(import_joint_lane)(workspace, joint_index, row_index, impulse);
+  TICKARENA_DISPATCH(workspace.joint_target, import_joint_lane)(workspace, joint_index, row_index,
+                                                                impulse);
 }
 
 void finish_joints(Workspace& workspace) {
-  TICKARENA_DISPATCH_JOINTS(finish_joint_batches)(workspace);
+  TICKARENA_DISPATCH(workspace.joint_target, finish_joint_batches)(workspace);
 }
 
 }  // namespace tickarena::physics

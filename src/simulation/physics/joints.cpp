@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "simulation/physics/bodies.hpp"
+#include "simulation/physics/resting_digest.hpp"
 #include "simulation/physics/sleep.hpp"
 #include "simulation/physics/state_hash.hpp"
 
@@ -24,6 +25,7 @@ bool disables_collision(JointType type) {
 }
 
 Vector2 locate_anchor(const State& state, BodyIndex index, Vector2 anchor) {
+  verify_resting_body(state, index);
   const Transform& transform = state.bodies[index].transform;
   return transform.position + rotate(anchor, transform.rotation);
 }

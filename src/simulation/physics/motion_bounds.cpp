@@ -1,5 +1,6 @@
 #include "simulation/physics/motion_bounds.hpp"
 
+#include "simulation/physics/kernel_target.hpp"
 #include "simulation/physics/simd_targets.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -65,7 +66,8 @@ HWY_EXPORT(measure_motion_batches);
 
 void measure_motions(const State& state, std::span<const Pose> start_poses,
                      std::span<MotionMargin> margins, BodySet& protruding_bodies) {
-  HWY_DYNAMIC_DISPATCH(measure_motion_batches)(state, start_poses, margins, protruding_bodies);
+  TICKARENA_DISPATCH(select_kernel_target(state.moved_body_count), measure_motion_batches)(
+      state, start_poses, margins, protruding_bodies);
 }
 
 }  // namespace tickarena::physics

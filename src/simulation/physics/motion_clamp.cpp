@@ -6,6 +6,7 @@
 #include "simulation/physics/bodies.hpp"
 #include "simulation/physics/joints.hpp"
 #include "simulation/physics/mechanism_topology.hpp"
+#include "simulation/physics/resting_digest.hpp"
 #include "simulation/physics/sleep.hpp"
 #include "simulation/physics/workspace.hpp"
 
@@ -359,6 +360,9 @@ void MotionClamp::check_body(State& state, Workspace& workspace, BodyIndex index
     count = state.tree.query(box, BoxTree::Filter::kStatic, neighbors_);
   }
   const std::span<uint16_t> neighbors = std::span(neighbors_).first(count);
+  for (const BodyIndex neighbor : neighbors) {
+    verify_resting_body(state, neighbor);
+  }
   count -= std::ranges::remove_if(neighbors, [&](BodyIndex neighbor) {
              return neighbor == index || are_paths_apart(state, workspace, index, neighbor) ||
                     (!find_entry(state, workspace, index, neighbor) &&

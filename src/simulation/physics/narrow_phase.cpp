@@ -455,12 +455,12 @@ PairSweep sweep_one_pair(const State& state, const Pair& pair, const std::array<
 
 }  // namespace
 
-void collide_all_pairs(State& state, Workspace& workspace, PairCursors& cursors) {
-  collide_pairs<PairKind::kBoxes>(state, workspace, cursors);
-  collide_pairs<PairKind::kPolygons>(state, workspace, cursors);
-  collide_pairs<PairKind::kCircles>(state, workspace, cursors);
-  collide_pairs<PairKind::kBoxAndCircle>(state, workspace, cursors);
-  collide_pairs<PairKind::kPolygonAndCircle>(state, workspace, cursors);
+void collide_pair_list(State& state, Workspace& workspace, PairCursors& cursors, PairKind kind) {
+  constexpr std::array kFunctionByKind = {
+      collide_pairs<PairKind::kCircles>, collide_pairs<PairKind::kBoxAndCircle>,
+      collide_pairs<PairKind::kPolygonAndCircle>, collide_pairs<PairKind::kBoxes>,
+      collide_pairs<PairKind::kPolygons>};
+  kFunctionByKind[static_cast<size_t>(kind)](state, workspace, cursors);
 }
 
 PairSweep sweep_any_pair(const State& state, PairKind kind, const Pair& pair,
@@ -503,12 +503,12 @@ void refine_manifolds(const State& state, IndexRange contact_indices, ContactGra
   }
 }
 
-void sweep_all_pairs(const State& state, Workspace& workspace) {
-  sweep_pairs<PairKind::kBoxes>(state, workspace);
-  sweep_pairs<PairKind::kPolygons>(state, workspace);
-  sweep_pairs<PairKind::kCircles>(state, workspace);
-  sweep_pairs<PairKind::kBoxAndCircle>(state, workspace);
-  sweep_pairs<PairKind::kPolygonAndCircle>(state, workspace);
+void sweep_pair_list(const State& state, Workspace& workspace, PairKind kind) {
+  constexpr std::array kFunctionByKind = {
+      sweep_pairs<PairKind::kCircles>, sweep_pairs<PairKind::kBoxAndCircle>,
+      sweep_pairs<PairKind::kPolygonAndCircle>, sweep_pairs<PairKind::kBoxes>,
+      sweep_pairs<PairKind::kPolygons>};
+  kFunctionByKind[static_cast<size_t>(kind)](state, workspace);
 }
 
 }  // namespace tickarena::physics::HWY_NAMESPACE
@@ -517,8 +517,8 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace tickarena::physics {
 
-HWY_EXPORT(collide_all_pairs);
-HWY_EXPORT(sweep_all_pairs);
+HWY_EXPORT(collide_pair_list);
+HWY_EXPORT(sweep_pair_list);
 HWY_EXPORT(refine_manifolds);
 HWY_EXPORT(sweep_any_pair);
 
@@ -534,6 +534,10 @@ void mark_open_contact(ContactGraph& graph, uint32_t contact_index) {
 }
 
 namespace {
+
+/// The order in which contacts get their colors.
+constexpr std::array kPairKindOrder = {PairKind::kBoxes, PairKind::kPolygons, PairKind::kCircles,
+                                       PairKind::kBoxAndCircle, PairKind::kPolygonAndCircle};
 
 /// Selects ImpactSolver for the impacts of fast bodies on resting ones, unless their island has so
 /// many that it is in motion anyway. The contacts of a pile would act as a trampoline.
@@ -578,20 +582,25 @@ void mark_landings(const State& state, Workspace& workspace) {
 
 PairSweep sweep_pair(const State& state, PairKind kind, const Pair& pair,
                      const std::array<Body, 2>& bodies) {
-  return HWY_DYNAMIC_DISPATCH(sweep_any_pair)(state, kind, pair, bodies);
+  return TICKARENA_DISPATCH(select_kernel_target(1), sweep_any_pair)(state, kind, pair, bodies);
 }
 
 void refine_contacts(const State& state, Workspace& workspace) {
   const IslandTable& table = workspace.island_table;
   for (const uint16_t root : table.get_roots()) {
     if (const Island& island = table.get_island(root); island.method.is_refined) {
-      HWY_DYNAMIC_DISPATCH(refine_manifolds)(state, table.get_contacts(island), workspace.graph);
+      TICKARENA_DISPATCH(select_kernel_target(1), refine_manifolds)(
+          state, table.get_contacts(island), workspace.graph);
     }
   }
 }
 
 void sweep_contacts(const State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(sweep_all_pairs)(state, workspace);
+  for (const PairKind kind : kPairKindOrder) {
+    if (const size_t count = workspace.closing_contacts[static_cast<size_t>(kind)].size()) {
+      TICKARENA_DISPATCH(select_kernel_target(count), sweep_pair_list)(state, workspace, kind);
+    }
+  }
   if (state.settings.gravity != Vector2{}) {
     mark_landings(state, workspace);
   }
@@ -601,7 +610,13 @@ void sweep_contacts(const State& state, Workspace& workspace) {
 }
 
 void find_contacts(State& state, Workspace& workspace, PairCursors& cursors) {
-  HWY_DYNAMIC_DISPATCH(collide_all_pairs)(state, workspace, cursors);
+  for (const PairKind kind : kPairKindOrder) {
+    const auto index = static_cast<size_t>(kind);
+    if (const size_t count = state.pair_lists[index].pairs.size() - cursors[index]) {
+      TICKARENA_DISPATCH(select_kernel_target(count), collide_pair_list)(state, workspace, cursors,
+                                                                         kind);
+    }
+  }
 }
 
 }  // namespace tickarena::physics

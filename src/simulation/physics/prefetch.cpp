@@ -24,8 +24,9 @@ void prefetch_headers(const State& state) {
   prefetch_bytes(&state, offsetof(State, body_ids));
   state.body_ids.prefetch_header();
   state.joint_ids.prefetch_header();
-  for (const BodySet* set : {&state.awake_bodies, &state.sleeping_bodies, &state.unpaired_bodies,
-                             &state.vacated_indices}) {
+  for (const BodySet* set :
+       {&state.awake_bodies, &state.sleeping_bodies, &state.unpaired_bodies, &state.vacated_indices,
+        &state.soft_bodies, &state.uncorrected_bodies}) {
     set->prefetch_summary();
   }
   state.awake_joints.prefetch_summary();
@@ -68,6 +69,7 @@ void prefetch_awake_objects(const State& state, std::span<const BodyIndex> moved
       for (const BodyIndex index : {pair.index_a, pair.index_b}) {
         prefetch_line(&state.bodies[index]);
         prefetch_line(&state.bounds[index]);
+        prefetch_line(&state.resting_digests[index]);
       }
     }
   }

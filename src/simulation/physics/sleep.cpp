@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "simulation/physics/joints.hpp"
+#include "simulation/physics/resting_digest.hpp"
 #include "simulation/physics/state_hash.hpp"
 #include "simulation/physics/workspace.hpp"
 
@@ -119,6 +120,7 @@ void put_body_to_sleep(State& state, BodyIndex index, BodyIndex next_in_island) 
   state.bodies[index].motion.spin = 0;
   state.properties[index].next_in_island = static_cast<uint16_t>(next_in_island);
   state.resting_hash += hash_resting_body(state, index);
+  store_resting_digest(state, index);
   for_each_joint(state, index, [&](uint32_t joint_index) {
     if (state.awake_joints.contains(joint_index)) {
       state.awake_joints.erase(joint_index);

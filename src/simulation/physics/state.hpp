@@ -237,17 +237,21 @@ struct alignas(64) State {
   std::vector<Body> bodies;
   std::vector<BodyBounds> bounds;
   std::vector<BodyProperties> properties;
+  /// Derived, and valid unless the body is awake; see resting_digest.hpp.
+  std::vector<uint32_t> resting_digests;
   std::vector<Polygon> polygons;
   std::vector<uint16_t> free_polygon_indices;
   std::array<PairList, kPairKindCount> pair_lists;
   std::vector<Joint> joints;
 
-  /// Derived, like the four fields below.
+  /// Derived, like the five fields below.
   BoxTree tree;
   KeySet pair_keys;
   /// The wrapping sum of the hashes of the definitions of all bodies and joints, and of the
   /// variable fields of those that are not awake.
   uint64_t resting_hash = 0;
+  /// Zero unless a resting body has failed its verification.
+  mutable uint64_t corruption_hash = 0;
   /// The awake bodies of the last step. The last one repeats to fill the widest vector.
   std::vector<BodyIndex> moved_bodies;
   uint32_t moved_body_count = 0;

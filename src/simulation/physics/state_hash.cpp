@@ -1,7 +1,8 @@
 #include "simulation/physics/state_hash.hpp"
 
+#include <bit>
+
 #include "base/hash.hpp"
-#include "base/random.hpp"
 #include "simulation/physics/state_fields.hpp"
 
 namespace tickarena::physics {
@@ -10,7 +11,6 @@ namespace {
 enum class Domain : uint8_t {
   kEngine,
   kBodyConstants,
-  kAwakeBody,
   kRestingBody,
   kJointConstants,
   kJointVariables,
@@ -19,15 +19,6 @@ enum class Domain : uint8_t {
   kSoftBody,
   kUncorrectedBody,
 };
-
-constexpr auto kMultipliers = [] {
-  std::array<uint64_t, 32> multipliers{};
-  Random random(1);
-  for (uint64_t& multiplier : multipliers) {
-    multiplier = random.draw() | 1;
-  }
-  return multipliers;
-}();
 
 /// A multilinear hash: its multiplications are independent of each other, and a change to any one
 /// field always changes the result.
@@ -39,7 +30,7 @@ class FieldHasher {
 
   template <typename Integer>
   void operator()(const char* /*name*/, Integer value) {
-    sum_ += static_cast<uint64_t>(value) * kMultipliers[field_count_++];
+    sum_ += static_cast<uint64_t>(value) * kHashMultipliers[field_count_++];
   }
 
   [[nodiscard]] uint64_t get_hash() const { return mix_bits(sum_); }
@@ -48,6 +39,20 @@ class FieldHasher {
   uint64_t sum_ = 0;
   size_t field_count_ = 0;
 };
+
+/// Covers the fields of visit_body_variables(), two per multiplication.
+uint64_t hash_awake_body(const State& state, BodyIndex index) {
+  using WordPair = std::array<uint64_t, 2>;
+  const Body& body = state.bodies[index];
+  const BodyProperties& properties = state.properties[index];
+  const auto motion = std::bit_cast<WordPair>(body.motion);
+  const auto activity = std::bit_cast<WordPair>(body.activity);
+  const auto box = std::bit_cast<WordPair>(state.bounds[index].box);
+  return mix_bits(sum_weighted_words(std::to_array<uint64_t>(
+      {index, std::bit_cast<uint64_t>(body.transform.position), motion[0], motion[1], activity[0],
+       activity[1], box[0], box[1], static_cast<uint64_t>(properties.energy_surplus),
+       static_cast<uint64_t>(properties.energy_reserve)})));
+}
 
 }  // namespace
 
@@ -97,20 +102,9 @@ uint64_t hash_joint_variables(const State& state, uint32_t joint_index) {
 uint64_t hash_state(const State& state) {
   FieldHasher engine_hasher(Domain::kEngine, kNewestEngineVersion);
   visit_engine_fields(state, engine_hasher);
-  uint64_t hash =
-      engine_hasher.get_hash() + state.resting_hash + hash_scrub_window(state, state.step_count);
-  if (!state.bodies.empty()) {
-    // Two replicas that have displaced one sleeping body differently could otherwise agree that it
-    // is absent from a collision or a ray.
-    static_assert(std::has_unique_object_representations_v<Body>);
-    hash += hash_bytes(
-        {reinterpret_cast<const char*>(state.bodies.data()), state.bodies.size() * sizeof(Body)});
-  }
-  state.awake_bodies.for_each([&](BodyIndex index) {
-    FieldHasher hasher(Domain::kAwakeBody, index);
-    visit_body_variables(state, index, hasher);
-    hash += hasher.get_hash();
-  });
+  uint64_t hash = engine_hasher.get_hash() + state.resting_hash + state.corruption_hash +
+                  hash_scrub_window(state, state.step_count);
+  state.awake_bodies.for_each([&](BodyIndex index) { hash += hash_awake_body(state, index); });
   state.awake_joints.for_each([&](uint32_t index) { hash += hash_joint_variables(state, index); });
   state.unpaired_bodies.for_each(
       [&](BodyIndex index) { hash += FieldHasher(Domain::kUnpairedBody, index).get_hash(); });

@@ -10,6 +10,7 @@
 #include "simulation/physics/method_selector.hpp"
 #include "simulation/physics/narrow_phase.hpp"
 #include "simulation/physics/pairs.hpp"
+#include "simulation/physics/resting_digest.hpp"
 #include "simulation/physics/sleep.hpp"
 #include "simulation/physics/workspace.hpp"
 
@@ -176,6 +177,7 @@ void Engine::step() {
     list_awake_bodies(state);
   }
   workspace.energy_guard.limit_gains(state, workspace);
+  verify_resting_neighbors(state);
   if (state.step_count % kSleepPeriod == 0) {
     put_islands_to_sleep(state, workspace);
     prune_pairs(state);

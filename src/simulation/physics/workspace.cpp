@@ -1,5 +1,7 @@
 #include "simulation/physics/workspace.hpp"
 
+#include "simulation/physics/resting_digest.hpp"
+
 namespace tickarena::physics {
 
 Workspace::Workspace() {
@@ -18,7 +20,11 @@ Workspace& get_thread_workspace() {
 
 std::span<const uint16_t> query_bodies(const State& state, const Box& box) {
   const std::span<uint16_t> results = get_thread_workspace().query_results;
-  return results.first(state.tree.query(box, BoxTree::Filter::kAll, results));
+  const auto indices = results.first(state.tree.query(box, BoxTree::Filter::kAll, results));
+  for (const BodyIndex index : indices) {
+    verify_resting_body(state, index);
+  }
+  return indices;
 }
 
 }  // namespace tickarena::physics

@@ -15,6 +15,7 @@
 #include "simulation/physics/joint_block_solver.hpp"
 #include "simulation/physics/joint_graph.hpp"
 #include "simulation/physics/joint_projector.hpp"
+#include "simulation/physics/kernel_target.hpp"
 #include "simulation/physics/mechanism_solver.hpp"
 #include "simulation/physics/memory.hpp"
 #include "simulation/physics/motion_clamp.hpp"
@@ -98,8 +99,10 @@ struct Workspace {
   bool has_impacts = false;
   /// An island is or has been refined in this step.
   bool has_refined_islands = false;
-  /// Selects the vector width, and so the layout, of `joint_batches`.
-  bool has_few_joints = false;
+  /// These select the vector width, and so the layout, of each kind of batch.
+  KernelTarget body_target{};
+  KernelTarget contact_target{};
+  KernelTarget joint_target{};
 
   /// For find_pairs().
   std::vector<uint16_t> sorted_bodies = std::vector<uint16_t>(kBodyCountMax);

@@ -1,4 +1,5 @@
 #include "base/assert.hpp"
+#include "simulation/view/hashing_encoder.hpp"
 #include "simulation/view/motion_codec.hpp"
 #include "simulation/view/object_coder.hpp"
 #include "simulation/view/view.hpp"
@@ -49,13 +50,15 @@ bool code_objects(ViewState& state, Coder& range_coder, const TickChanges& chang
 }
 
 /// Codes everything in a frame between the commands and the motion. The objects go to
-/// `object_coder`, which is `coder` unless the frame is discarded.
+/// `object_coder`, which shares the output of `coder` unless the frame is discarded.
 template <typename Coder, typename ObjectRangeCoder>
 bool code_structure(ViewState& state, Coder& coder, ObjectRangeCoder& object_coder,
                     const TickChanges& changes) {
   if (coder.code_bit(state.model.has_properties, changes.properties != state.properties)) {
     state.properties = changes.properties;
-    ObjectCoder(coder).code_properties(state.properties);
+    // Its models are not part of the FrameModel.
+    std::conditional_t<Coder::kIsEncoder, RangeEncoder, Coder>& range_coder = coder;
+    ObjectCoder(range_coder).code_properties(state.properties);
   }
   const bool has_objects = changes.is_reset || !changes.added_bodies.empty() ||
                            !changes.added_joints.empty() || !changes.removed_joints.empty() ||
@@ -68,11 +71,14 @@ void advance_header(ViewState& state, Tick tick, uint64_t state_hash) {
   state.previous_state_hash = state.header.state_hash;
   state.header.tick = tick;
   state.header.state_hash = state_hash;
-  state.header.view_hash = state.compute_view_hash();
+  state.header.view_hash =
+      state.model_hash
+          ? state.compute_view_hash(state.model_hash->get_hash(state.model.get_bytes()))
+          : state.compute_view_hash();
 }
 
-template <typename ObjectEncoder>
-void encode_changes(ViewState& state, const TickChanges& changes, RangeEncoder& encoder,
+template <typename Encoder, typename ObjectEncoder>
+void encode_changes(ViewState& state, const TickChanges& changes, Encoder& encoder,
                     ObjectEncoder& object_encoder) {
   const bool is_within_limits = code_structure(state, encoder, object_encoder, changes);
   TICKARENA_ASSERT(is_within_limits);
@@ -91,6 +97,7 @@ void View::apply_changes(const TickChanges& changes) {
   Bytes unused_frame;
   RangeEncoder encoder(unused_frame);
   NullEncoder object_encoder;
+  state_->model_hash.reset();
   encode_changes(*state_, changes, encoder, object_encoder);
 }
 
@@ -102,8 +109,17 @@ void View::encode_frame(const TickChanges& changes, Bytes& frame) {
   const size_t view_hash_offset = frame.size() - sizeof(state.header.view_hash);
   write_frame_commands(changes.commands, writer);
 
-  RangeEncoder encoder(frame);
-  encode_changes(state, changes, encoder, encoder);
+  if (state.motions.size() > kSparseMotionCountMax) {
+    state.model_hash.reset();
+    RangeEncoder encoder(frame);
+    encode_changes(state, changes, encoder, encoder);
+  } else {
+    if (!state.model_hash) {
+      state.model_hash.emplace(state.model.get_bytes());
+    }
+    HashingEncoder encoder(frame, state.model, *state.model_hash);
+    encode_changes(state, changes, encoder, static_cast<RangeEncoder&>(encoder));
+  }
   std::memcpy(&frame[view_hash_offset], &state.header.view_hash, sizeof(state.header.view_hash));
 }
 
@@ -119,6 +135,7 @@ Result<void> View::apply_frame(ByteView frame) {
   }
   TICKARENA_RETURN_IF_ERROR(read_frame_commands(reader));
 
+  state.model_hash.reset();
   RangeDecoder decoder(reader.get_remaining());
   if (!code_structure(state, decoder, decoder, {}) ||
       (decoder.code_bit(state.model.has_motion, false) && !decode_motion(state, decoder)) ||

@@ -55,6 +55,10 @@ struct CorrectionModel {
 /// The probabilities with which frames are coded. They start at 1/2 and adapt to the arena, so
 /// they are part of the view: snapshots carry them and the view hash reads their bytes.
 struct FrameModel {
+  [[nodiscard]] ByteView get_bytes() const {
+    return {reinterpret_cast<const char*>(this), sizeof(*this)};
+  }
+
   BitModel has_properties;
   BitModel has_objects;
   BitModel has_motion;

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "base/assert.hpp"
+#include "simulation/view/hashing_encoder.hpp"
 
 namespace tickarena::view {
 namespace {
@@ -300,12 +301,31 @@ void index_poses(ViewState& state, MotionScratch& scratch, std::span<const PoseU
 
 }  // namespace
 
-void encode_motion(ViewState& state, std::span<const PoseUpdate> poses, RangeEncoder& encoder) {
+template <typename Encoder>
+void encode_motion(ViewState& state, std::span<const PoseUpdate> poses, Encoder& encoder) {
   MotionScratch& scratch = get_thread_scratch();
   index_poses(state, scratch, poses);
   const bool has_woken_bodies = code_woken_bodies(state, scratch, encoder);
   TICKARENA_ASSERT(has_woken_bodies);
   code_events(state, scratch, poses, encoder);
+}
+
+template void encode_motion(ViewState&, std::span<const PoseUpdate>, RangeEncoder&);
+template void encode_motion(ViewState&, std::span<const PoseUpdate>, HashingEncoder&);
+
+void prefetch_motion_models(const ViewState& state) {
+  const FrameModel& model = state.model;
+  prefetch_line(&model);
+  prefetch_bytes(&model.get_bytes()[sizeof(model) - kCacheLineSize], kCacheLineSize);
+  for (Motion motion : state.motions) {
+    advance_ages(motion);
+    const auto [x, y, angle] = motion.age;
+    prefetch_line(
+        &model.has_event[motion.is_driven][kAgeClasses[x]][kAgeClasses[y]][kAgeClasses[angle]]);
+    for (int axis = 0; axis < kAxisCount; ++axis) {
+      prefetch_object(&model.correction[motion.is_driven][axis][kAgeClasses[motion.age[axis]]]);
+    }
+  }
 }
 
 bool decode_motion(ViewState& state, RangeDecoder& decoder) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/random.hpp"
+#include "simulation/view/hashing_encoder.hpp"
+#include "simulation/view/motion_codec.hpp"
 #include "simulation/view/step_clock.hpp"
 #include "simulation/view/view_state.hpp"
 
@@ -52,6 +54,8 @@ void View::prefetch(PrefetchStage stage) const {
         prefetch_line(&state.bodies[slot].resting_pose);
       }
     }
+  } else if (stage == PrefetchStage::kNeighbors && state.motions.size() <= kSparseMotionCountMax) {
+    prefetch_motion_models(state);
   } else if (stage == PrefetchStage::kNeighbors) {
     // The largest part comes last, so that it occupies the cache for the shortest time.
     prefetch_object(&state.model);

@@ -181,12 +181,15 @@ uint64_t ViewState::compute_object_hash() const {
 }
 
 uint64_t ViewState::compute_view_hash() const {
+  return compute_view_hash(hash_bytes(model.get_bytes()));
+}
+
+uint64_t ViewState::compute_view_hash(uint64_t model_digest) const {
   uint64_t hash = hash_words(
       3, {header.tick.value, header.state_hash, previous_state_hash, object_hash,
           pack(properties.is_paused, properties.is_spawn_locked), pack(properties.gravity),
           pack(properties.bounds_min), pack(properties.bounds_max)});
-  hash = hash_words(hash, {hash_bytes(get_bytes<FrameModel>({&model, 1})),
-                           hash_bytes(get_bytes<Motion>(motions))});
+  hash = hash_words(hash, {model_digest, hash_bytes(get_bytes<Motion>(motions))});
   return hash;
 }
 

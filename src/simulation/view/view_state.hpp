@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "base/incremental_hash.hpp"
 #include "simulation/view/body_table.hpp"
 #include "simulation/view/extensions.hpp"
 #include "simulation/view/frame_header.hpp"
@@ -41,6 +43,8 @@ struct ViewState {
   [[nodiscard]] uint64_t compute_object_hash() const;
   /// Reads everything except the bodies and joints, for which `object_hash` stands.
   [[nodiscard]] uint64_t compute_view_hash() const;
+  /// The same, where `model_digest` is hash_bytes() of `model`.
+  [[nodiscard]] uint64_t compute_view_hash(uint64_t model_digest) const;
 
   FrameHeader header;
   /// Chains each frame to the state hash of the tick before it.
@@ -63,6 +67,8 @@ struct ViewState {
     uint32_t slot;
   };
   std::vector<ListedBody> listed_resting_bodies;
+  /// Encoder only: follows `model` while frames have few moving bodies.
+  std::optional<IncrementalHash> model_hash;
   FrameModel model;
 };
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <set>
 
 #include "../physics/property_sweep.hpp"
@@ -332,20 +333,73 @@ TEST(WorldProperty, LastParticipantIsRemovedAfterAllOthersWereBlocked) {
             CommandStatus::kParticipantBlocked);
 }
 
-TEST(WorldProperty, CorruptionsOfOneSleepingBodyGiveDifferentHashesAtOnce) {
+/// Returns an intact copy of `world`, and two in which its only sleeping body is displaced
+/// differently.
+std::array<World, 3> make_corrupt_replicas(const World& world) {
+  std::array replicas{world, world, world};
+  replicas[1].corrupt_body(/*is_awake=*/false, /*seed=*/1);
+  replicas[2].corrupt_body(/*is_awake=*/false, /*seed=*/2);
+  return replicas;
+}
+
+size_t run_tick_and_count_hashes(std::span<World> replicas) {
+  std::set<uint64_t> hashes;
+  for (World& replica : replicas) {
+    replica.run_tick({});
+    hashes.insert(replica.get_hash());
+  }
+  return hashes.size();
+}
+
+TEST(WorldProperty, CorruptionsOfOneSleepingBodyGiveDifferentHashesOnceItIsRead) {
+  const std::vector<std::function<void(const physics::Engine&)>> readers = {
+      [](const auto& engine) { std::ignore = engine.get_body_state(0); },
+      // These miss the body in both corrupt replicas, so their results are equal.
+      [](const auto& engine) {
+        std::ignore =
+            engine.cast_ray({to_fixed(-0.195), to_fixed(-1)}, physics::kQuarterTurn, to_fixed(2));
+      },
+      [](const auto& engine) {
+        std::ignore = engine.overlaps_circle({to_fixed(-0.3), 0}, to_fixed(0.105));
+      }};
   for (const bool is_paused : {false, true}) {
     CommandedWorld arena(R"({"starts_asleep": true, "bodies": [{"radius": 0.2}]})");
     arena.run_for(0.1);
     arena.run_command(SetPausedCommand{is_paused});
-    std::array replicas{arena.world, arena.world, arena.world};
-    replicas[1].corrupt_body(/*is_awake=*/false, /*seed=*/1);
-    replicas[2].corrupt_body(/*is_awake=*/false, /*seed=*/2);
-    std::set<uint64_t> hashes;
-    for (World& replica : replicas) {
-      replica.run_tick({});
-      hashes.insert(replica.get_hash());
+    for (const auto& read_engine : readers) {
+      auto replicas = make_corrupt_replicas(arena.world);
+      for (const World& replica : replicas) {
+        read_engine(*replica.get_engine().find_current_engine());
+      }
+      EXPECT_EQ(run_tick_and_count_hashes(replicas), 3) << "is_paused=" << is_paused;
+      World unread = arena.world;
+      unread.run_tick({});
+      EXPECT_EQ(unread.get_hash(), replicas[0].get_hash());
     }
-    EXPECT_EQ(hashes.size(), 3) << "is_paused=" << is_paused;
+    auto replicas = make_corrupt_replicas(arena.world);
+    for (int tick = 1; tick < 512; ++tick) {
+      run_tick_and_count_hashes(replicas);
+    }
+    EXPECT_EQ(run_tick_and_count_hashes(replicas), 3) << "is_paused=" << is_paused;
+  }
+}
+
+TEST(WorldProperty, CorruptionsOfOneSleepingBodyGiveDifferentHashesBeforeAnyEffect) {
+  // The second ball grazes the intact body, and passes both displaced ones.
+  for (const double speed : {1, 10, 60}) {
+    CommandedWorld arena(
+        fmt::format(R"({{"starts_asleep": true, "linear_damping": 0, "bodies": [{{"radius": 0.2}},
+        {{"radius": 0.2, "position": [-0.399, -3], "velocity": [0, {}]}}]}})",
+                    speed));
+    arena.run_command(SetPausedCommand{false});
+    auto replicas = make_corrupt_replicas(arena.world);
+    size_t hash_count = 1;
+    for (int tick = 0; tick < 300 && replicas[0].get_engine().get_body_state(1).velocity.x == 0;
+         ++tick) {
+      hash_count = run_tick_and_count_hashes(replicas);
+    }
+    ASSERT_NE(replicas[0].get_engine().get_body_state(1).velocity.x, 0) << "speed=" << speed;
+    EXPECT_EQ(hash_count, 3) << "speed=" << speed;
   }
 }
 
