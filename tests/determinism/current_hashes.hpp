@@ -7,23 +7,23 @@
 namespace tickarena {
 
 inline constexpr auto kCurrentHashes = std::to_array<uint64_t>({
-    0xb38b6166f200559d,  // seed=26
-    0xbc020accbd2bd711,  // seed=27
-    0x27593eca3f0eff07,  // seed=28
-    0xd3785b1133b61926,  // seed=29
-    0xc06d5c2cabbe31e9,  // seed=30
-    0x67eb737b12753b6b,  // seed=31
-    0x885d1a34ff63063b,  // seed=32
-    0x0d5713bc5c42d5fd,  // world kind=0 versions=1,4
-    0xa0b1e78f2ab1e35f,  // world kind=1 versions=1,4
-    0xc16b0308319c5d33,  // world kind=0 versions=2,4
-    0xe2707aa1d827120c,  // world kind=1 versions=2,4
-    0x3058721b1d490e29,  // world kind=0 versions=3,4
-    0xb71fe334925b017e,  // world kind=1 versions=3,4
-    0x9b6f93011d7e61ae,  // world kind=0 versions=4,4
-    0xb481fdadb9561921,  // world kind=1 versions=4,4
-    0x9389ddb8c4bdf471,  // world kind=2 versions=4,4
-    0xb44adb222328f017,  // world kind=3 versions=4,4
+    0x8c33eebfc01907be,  // seed=26
+    0x5edcf90836fc4e08,  // seed=27
+    0x6c934477b920b7ec,  // seed=28
+    0x7e4b3ae37dd783c8,  // seed=29
+    0x25df6812eb886c49,  // seed=30
+    0x5cd4ff935d4c81a7,  // seed=31
+    0xed233115bec6277b,  // seed=32
+    0x2e7e37da6e79ff26,  // world kind=0 versions=1,4
+    0xee7971c91eb1ab96,  // world kind=1 versions=1,4
+    0xbadf21a8b51a8ee6,  // world kind=0 versions=2,4
+    0x433d879fdf0e6742,  // world kind=1 versions=2,4
+    0xa5e5faf45ed8a711,  // world kind=0 versions=3,4
+    0x0e9b96e310327191,  // world kind=1 versions=3,4
+    0xf59f41c1ab2f8ba1,  // world kind=0 versions=4,4
+    0xae43aaae69aa2265,  // world kind=1 versions=4,4
+    0x4e46cb7576f9fd8f,  // world kind=2 versions=4,4
+    0x62bf2abd7e05cf4b,  // world kind=3 versions=4,4
 });
 
 }  // namespace tickarena
