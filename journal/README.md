@@ -76,6 +76,7 @@ release 0.2.0 that failed its checks and was not merged.
 ## Delivery
 
 - [router-design](router-design.md): write queues, gaps and the second tier.
+- [router-data-path](router-data-path.md): what a write, a command and a frame cost a router, and what reduced it.
 - [fan-out](fan-out.md): batching and pacing under load.
 - [shared-connection](shared-connection.md): commands on the router's connection, and pacing by the latency target.
 - [fan-out-peers](fan-out-peers.md): fan-out against uWebSockets, NATS and `ws`.

@@ -56,6 +56,8 @@ class StreamHandler {
 
   /// The stream was accepted, or connect() succeeded.
   virtual void on_stream_opened(StreamId stream_id) = 0;
+  /// Announces input, so that the cache misses of these streams overlap. Some may be unknown.
+  virtual void prefetch_input(std::span<const StreamId> /*stream_ids*/) {}
   /// `data` is valid during the call only.
   virtual void on_stream_data(StreamId stream_id, ByteView data) = 0;
   /// Follows a write() that did not accept all its bytes, once the stream has room.
@@ -132,9 +134,9 @@ struct SegmentCounts {
 /// (tests/support).
 ///
 /// All callbacks run on the loop's thread and never from inside a call to this interface. Only
-/// post() and get_time() may be called from other threads. The loop and its task queues stop
-/// before its cores are destroyed, so callbacks may capture any object that lives as long as the
-/// node.
+/// post(), request_poll_at() and get_time() may be called from other threads. The loop and its task
+/// queues stop before its cores are destroyed, so callbacks may capture any object that lives as
+/// long as the node.
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -164,6 +166,8 @@ class Environment {
   /// After a short write the caller continues with the remaining bytes. Returns 0 on a stream
   /// that has ended.
   virtual size_t write(StreamId stream_id, std::span<const ByteView> buffers) = 0;
+  /// Announces writes, so that the cache misses of these streams overlap.
+  virtual void prefetch_writes(std::span<const StreamId> /*stream_ids*/) {}
   /// Closes the stream; bytes that write() accepted are still sent.
   virtual void close(StreamId stream_id) = 0;
   /// Delivers the stream's later events to `handler`.
@@ -175,15 +179,16 @@ class Environment {
   /// string if it has none.
   [[nodiscard]] virtual std::string get_peer_name(StreamId stream_id) = 0;
   [[nodiscard]] virtual SegmentCounts get_segment_counts(StreamId /*stream_id*/) { return {}; }
-  /// Returns true while connections wait to be accepted because TLS handshakes, which run at a low
-  /// priority, lack CPU time.
-  [[nodiscard]] virtual bool has_handshake_backlog() const { return false; }
   /// Leaves at least `interval` between two accepts on an address. Further clients wait in the
   /// kernel.
   virtual void set_accept_interval(Duration /*interval*/) {}
 
   /// Runs `task` on this loop's thread, in posting order.
   virtual void post(Task task) = 0;
+  /// Runs the pollers at `deadline` or earlier. Unlike post(), it need not wake the loop now.
+  virtual void request_poll_at(Instant /*deadline*/) {
+    post([] {});
+  }
   /// Runs `work` on `queue`, then `completion` (if not empty) on this loop's thread. `deadline`
   /// orders the kLive, kHeavy and kBackground queues.
   virtual void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) = 0;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/coverage.hpp"
+#include "base/prefetch.hpp"
 #include "net/http_codec.hpp"
 #include "net/output_buffer.hpp"
 #include "net/websocket_handshake.hpp"
@@ -170,6 +171,11 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
     return taken_count;
   }
 
+  void prefetch_writes(std::span<const StreamId> stream_ids) {
+    prefetch_connections(stream_ids);
+    environment_.prefetch_writes(stream_ids);
+  }
+
   void close(StreamId stream_id, uint16_t code, std::string_view reason) {
     Connection* connection = find_connection(stream_id);
     if (connection == nullptr || connection->state == State::kClosing) {
@@ -220,6 +226,17 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
     Instant time;
     StreamId stream_id;
   };
+
+  void prefetch_connections(std::span<const StreamId> stream_ids) {
+    for (const StreamId stream_id : stream_ids) {
+      prefetch_object(find_connection(stream_id));
+    }
+  }
+
+  void prefetch_input(std::span<const StreamId> stream_ids) override {
+    prefetch_connections(stream_ids);
+    handler_.prefetch_messages(stream_ids);
+  }
 
   void on_stream_opened(StreamId stream_id) override {
     schedule_flush(*connections_.at(stream_id.value));
@@ -481,6 +498,10 @@ void WebSocketTransport::send_with_next_write(StreamId stream_id, ByteView messa
 
 size_t WebSocketTransport::write_frames(StreamId stream_id, std::span<const ByteView> buffers) {
   return implementation_->write_frames(stream_id, buffers);
+}
+
+void WebSocketTransport::prefetch_writes(std::span<const StreamId> stream_ids) {
+  implementation_->prefetch_writes(stream_ids);
 }
 
 bool WebSocketTransport::is_blocked(StreamId stream_id) const {

@@ -15,6 +15,8 @@ class WebSocketHandler {
   virtual ~WebSocketHandler() = default;
 
   virtual void on_websocket_opened(StreamId stream_id) = 0;
+  /// See StreamHandler::prefetch_input().
+  virtual void prefetch_messages(std::span<const StreamId> /*stream_ids*/) {}
   /// One complete binary message, valid during the call only.
   virtual void on_websocket_message(StreamId stream_id, ByteView message) = 0;
   /// WebSocketTransport::is_blocked() became false.
@@ -66,6 +68,8 @@ class WebSocketTransport {
   /// Returns the number of buffers taken. If the stream fills, the rest of a partly written buffer
   /// is copied and counts as taken, and the connection is blocked. A blocked one takes nothing.
   size_t write_frames(StreamId stream_id, std::span<const ByteView> buffers);
+  /// See Environment::prefetch_writes().
+  void prefetch_writes(std::span<const StreamId> stream_ids);
   /// Returns true from a write that filled the stream until on_websocket_writable().
   [[nodiscard]] bool is_blocked(StreamId stream_id) const;
 

@@ -40,6 +40,9 @@ class EventLoop final : public Environment {
   size_t write(StreamId stream_id, std::span<const ByteView> buffers) override {
     return streams_.write(stream_id, buffers);
   }
+  void prefetch_writes(std::span<const StreamId> stream_ids) override {
+    streams_.prefetch_writes(stream_ids);
+  }
   void close(StreamId stream_id) override { streams_.close(stream_id); }
   void set_stream_handler(StreamId stream_id, StreamHandler& handler) override {
     streams_.set_handler(stream_id, handler);
@@ -53,12 +56,10 @@ class EventLoop final : public Environment {
   std::string get_connect_problem(StreamId stream_id) override {
     return streams_.get_connect_problem(stream_id);
   }
-  [[nodiscard]] bool has_handshake_backlog() const override {
-    return streams_.has_handshake_backlog();
-  }
   void set_accept_interval(Duration interval) override { streams_.set_accept_interval(interval); }
 
   void post(Task task) override { reactor_.post(std::move(task)); }
+  void request_poll_at(Instant deadline) override { reactor_.wake_at(deadline); }
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;
   FileSystem& get_file_system() override;
   std::span<char> get_runtime_memory() override { return runtime_memory_; }

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <boost/asio/error.hpp>
+#include <boost/container/static_vector.hpp>
 #include <system_error>
 #include <utility>
 
@@ -118,7 +119,16 @@ void Reactor::post_at(Instant time, Task task) {
   set_timer(time);
 }
 
+void Reactor::wake_at(Instant deadline) {
+  if (deadline <= std::chrono::steady_clock::now()) {
+    post([] {});
+  } else {
+    set_timer(deadline);
+  }
+}
+
 void Reactor::set_timer(Instant deadline) {
+  const std::scoped_lock lock(timer_mutex_);
   // A timer that is too early costs one idle iteration; moving it costs a system call each time.
   if (deadline >= timer_deadline_) {
     return;
@@ -133,7 +143,13 @@ void Reactor::set_timer(Instant deadline) {
 
 void Reactor::handle_timer() {
   const Instant now = std::chrono::steady_clock::now();
-  on_timer_(now - std::exchange(timer_deadline_, kNever));
+  std::unique_lock lock(timer_mutex_);
+  const Instant deadline = std::exchange(timer_deadline_, kNever);
+  lock.unlock();
+  // Another thread may have set the timer again after it had expired.
+  if (deadline <= now) {
+    on_timer_(now - deadline);
+  }
   while (!timed_tasks_.empty() && timed_tasks_.begin()->first <= now) {
     post(std::move(timed_tasks_.extract(timed_tasks_.begin()).mapped()));
   }
@@ -156,8 +172,16 @@ bool Reactor::dispatch_batch(bool may_wait) {
   constexpr uint32_t kFailure = EPOLLERR | EPOLLHUP;
   collect_events(may_wait);
   const bool has_events = !pending_events_.empty();
+  boost::container::static_vector<StreamId, kEventCountMax> stream_ids;
   for (const epoll_event& event : pending_events_) {
-    prefetch_object(static_cast<const Socket*>(event.data.ptr));
+    const auto* socket = static_cast<const Socket*>(event.data.ptr);
+    prefetch_object(socket);
+    if (socket->stream_id_ != StreamId{}) {
+      stream_ids.push_back(socket->stream_id_);
+    }
+  }
+  if (!stream_ids.empty()) {
+    batch_observer_({stream_ids.data(), stream_ids.size()});
   }
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();

@@ -34,8 +34,11 @@ class Reactor {
     /// A failed socket reports both events. The handler may destroy any socket, including its own.
     using Handler = std::function<void(Events)>;
 
-    Socket(Reactor& reactor, int descriptor, Handler handler)
-        : descriptor_(descriptor), reactor_(reactor), handler_(std::move(handler)) {}
+    Socket(Reactor& reactor, int descriptor, Handler handler, StreamId stream_id = {})
+        : descriptor_(descriptor),
+          stream_id_(stream_id),
+          reactor_(reactor),
+          handler_(std::move(handler)) {}
     Socket(const Socket&) = delete;
     Socket& operator=(const Socket&) = delete;
     ~Socket();
@@ -55,6 +58,7 @@ class Reactor {
 
     int descriptor_;
     uint32_t event_mask_ = 0;
+    StreamId stream_id_;
     Reactor& reactor_;
     Handler handler_;
   };
@@ -63,13 +67,18 @@ class Reactor {
   /// of descriptors.
   explicit Reactor(std::function<void(Duration)> on_timer);
 
-  /// Tasks run in posting order. Only this method is thread-safe.
+  /// Tasks run in posting order. Thread-safe.
   void post(Task task);
   void post_at(Instant time, Task task);
-  /// Ends a wait no later than at `deadline`.
+  /// Ends a wait no later than at `deadline`. Thread-safe.
   void set_timer(Instant deadline);
-  [[nodiscard]] Instant get_timer_deadline() const { return timer_deadline_; }
+  /// As set_timer(), but without a timer if `deadline` has passed.
+  void wake_at(Instant deadline);
 
+  /// `observer` gets the stream ids of each batch's sockets before their handlers run.
+  void set_batch_observer(std::function<void(std::span<const StreamId>)> observer) {
+    batch_observer_ = std::move(observer);
+  }
   /// Handles one batch of events and tasks. Returns false if there were none.
   bool dispatch_batch(bool may_wait);
 
@@ -85,12 +94,14 @@ class Reactor {
   std::array<epoll_event, kEventCountMax> events_{};
   /// The part of `events_` that is not handled yet. A destroyed socket clears its pointer there.
   std::span<epoll_event> pending_events_;
+  std::function<void(std::span<const StreamId>)> batch_observer_;
   std::vector<iovec> gathered_buffers_;
 
   /// A timerfd and an eventfd. They are edge-triggered, so neither is ever read.
   Socket timer_;
   Socket wake_up_;
   const std::function<void(Duration)> on_timer_;
+  std::mutex timer_mutex_;
   Instant timer_deadline_ = kNever;
   std::multimap<Instant, Task> timed_tasks_;
   std::vector<Task> running_tasks_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/prefetch.hpp"
 #include "runtime/descriptor_channel.hpp"
 #include "runtime/socket_support.hpp"
 
@@ -68,7 +69,9 @@ SocketStreams::SocketStreams(Reactor& reactor, const TlsContext& tls_context,
       source_ip_address_(options.source_ip_address),
       shared_port_(options.shared_port),
       resolver_(resolver),
-      input_buffer_(kInputBufferSize) {}
+      input_buffer_(kInputBufferSize) {
+  reactor.set_batch_observer(std::bind_front(&SocketStreams::prefetch_input, this));
+}
 
 template <typename Callback>
 auto SocketStreams::bind_stream(const Stream& stream, Callback callback) {
@@ -260,7 +263,8 @@ std::string SocketStreams::get_connect_problem(StreamId stream_id) {
 void SocketStreams::start_stream(Stream& stream, int descriptor) {
   stream.socket.emplace(
       reactor_, descriptor,
-      [this, stream_id = stream.id](Reactor::Events events) { handle_events(stream_id, events); });
+      [this, stream_id = stream.id](Reactor::Events events) { handle_events(stream_id, events); },
+      stream.id);
   if (stream.tls && stream.is_accepted) {
     read_input(stream);
   } else if (stream.tls) {
@@ -356,6 +360,29 @@ Instant SocketStreams::expire_streams(std::deque<Timeout>& timeouts, Instant now
 void SocketStreams::select_events(Stream& stream) {
   stream.socket->select_events(
       {.input = stream.is_waiting_for_input, .room = stream.is_waiting_for_room});
+}
+
+void SocketStreams::prefetch_input(std::span<const StreamId> stream_ids) {
+  StreamHandler* handler = nullptr;
+  for (const StreamId stream_id : stream_ids) {
+    if (const Stream* stream = find_stream(stream_id); stream != nullptr && stream->is_open) {
+      prefetch_object(stream->tls.get());
+      handler = stream->handler;
+    }
+  }
+  // A busy loop has one handler for nearly all its streams.
+  if (handler != nullptr) {
+    handler->prefetch_input(stream_ids);
+  }
+}
+
+void SocketStreams::prefetch_writes(std::span<const StreamId> stream_ids) {
+  for (const StreamId stream_id : stream_ids) {
+    if (const Stream* stream = find_stream(stream_id)) {
+      prefetch_object(stream);
+      prefetch_bytes(stream->tls.get(), stream->tls ? TlsSession::kWrittenBytes : 0);
+    }
+  }
 }
 
 void SocketStreams::handle_events(StreamId stream_id, Reactor::Events events) {

@@ -27,6 +27,7 @@ class SocketStreams final : public Poller {
   StreamId connect(const std::string& address, const StreamOptions& options,
                    StreamHandler& handler);
   size_t write(StreamId stream_id, std::span<const ByteView> buffers);
+  void prefetch_writes(std::span<const StreamId> stream_ids);
   void close(StreamId stream_id);
   void set_handler(StreamId stream_id, StreamHandler& handler);
   void set_reading(StreamId stream_id, bool is_reading);
@@ -55,11 +56,11 @@ class SocketStreams final : public Poller {
     bool is_writer_blocked = false;
     bool has_write_failed = false;
     bool has_sent_handshake = false;
+    uint8_t close_extension_count = 0;
     uint32_t read_size_max = UINT32_MAX;
     /// Shared with the handshake thread that advances it, during which the stream is not read.
     std::shared_ptr<TlsSession> tls;
     Bytes unsent_ciphertext;
-    uint8_t close_extension_count = 0;
     std::optional<Reactor::Socket> socket;
     /// Until a connect() has its `socket`.
     std::shared_ptr<TcpDial> dial;
@@ -97,6 +98,7 @@ class SocketStreams final : public Poller {
   Instant expire_streams(std::deque<Timeout>& timeouts, Instant now, bool is_open);
 
   static void select_events(Stream& stream);
+  void prefetch_input(std::span<const StreamId> stream_ids);
   void handle_events(StreamId stream_id, Reactor::Events events);
 
   static void wait_for_input(Stream& stream);

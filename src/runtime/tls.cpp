@@ -273,7 +273,8 @@ Result<bool> TlsSession::take_library_status() {
 }
 
 void TlsSession::encrypt(ByteView plaintext, Bytes& output) {
-  if (record_layer_) {
+  if (!connection_) {
+    // NOLINTNEXTLINE(bugprone-unchecked-optional-access): its flag is in another cache line.
     record_layer_->encrypt(plaintext, output);
     return;
   }

@@ -21,6 +21,9 @@ namespace tickarena {
 /// OpenSSL runs the handshake. With TLS 1.3, a TlsRecordLayer then replaces it.
 class TlsSession {
  public:
+  /// With TLS 1.3, encrypt() touches only this prefix of the object.
+  static constexpr size_t kWrittenBytes = sizeof(SSL*) + TlsRecordLayer::kWrittenBytes;
+
   /// Takes ownership of `connection`, whose context sends no session tickets and has
   /// capture_secret() as its key log callback.
   explicit TlsSession(SSL* connection);
@@ -52,8 +55,8 @@ class TlsSession {
   Result<bool> take_library_status();
 
   /// Exactly one of these two is set.
-  std::optional<TlsRecordLayer> record_layer_;
   OpenSslPointer<SSL, SSL_free> connection_;
+  std::optional<TlsRecordLayer> record_layer_;
   /// During the handshake.
   std::unique_ptr<CapturedSecrets> secrets_ = std::make_unique<CapturedSecrets>();
   std::string peer_name_;

@@ -15,6 +15,8 @@ class TlsRecordLayer {
   static constexpr uint32_t kRecordsPerKeyMax = 1 << 23;
   /// More consecutive records without application data end the connection.
   static constexpr uint8_t kControlRecordCountMax = 32;
+  /// A write touches only this prefix of the object.
+  static constexpr size_t kWrittenBytes = 72;
 
   /// The first application traffic secrets, which have not protected a record yet.
   struct Secrets {
@@ -49,7 +51,7 @@ class TlsRecordLayer {
   static Status make_failure(uint8_t alert, fmt::format_string<size_t&> format, size_t value);
   void send_last_alert(uint8_t level, uint8_t description, Bytes& output);
 
-  // In this order, a write touches only the first 72 bytes.
+  // The order determines kWrittenBytes.
   uint32_t records_per_key_max_;
   bool is_output_closed_ = false;
   bool is_key_update_requested_ = false;

@@ -1,7 +1,6 @@
 #include "runtime/tls_traffic_key.hpp"
 
 #include <openssl/core_names.h>
-#include <openssl/evp.h>
 #include <openssl/kdf.h>
 
 #include <span>
@@ -32,9 +31,10 @@ size_t get_suite_index(TlsCipherSuite suite) {
 /// Overwrites the key of this thread's latest record.
 void erase_context_key(TlsCipherSuite suite) {
   constexpr std::array<unsigned char, 32> kZeros{};
-  const int status = EVP_EncryptInit_ex2(get_cipher_context(suite), nullptr, kZeros.data(),
-                                         kZeros.data(), nullptr);
-  TICKARENA_ASSERT_EQ(status, 1);
+  std::array<char, kTlsTagSize> tag{};
+  get_cipher_context(suite).seal_text(
+      std::span(kZeros).first(kSuiteAlgorithms.at(get_suite_index(suite)).key_size),
+      std::span(kZeros).first<12>(), {}, {}, tag);
 }
 
 /// HKDF-Expand-Label with an empty context (RFC 8446, 7.1).
@@ -57,27 +57,13 @@ void expand_label(const SuiteAlgorithms& algorithms, TlsTrafficSecret secret, st
   TICKARENA_ASSERT_EQ(status, 1);
 }
 
-/// Encrypts or decrypts `text` in place. Returns false if the tag does not match.
-bool transform_text(EVP_CIPHER_CTX* context, std::span<char> text) {
-  auto* const data = reinterpret_cast<unsigned char*>(text.data());
-  int size = 0;
-  return EVP_CipherUpdate(context, data, &size, data, static_cast<int>(text.size())) == 1 &&
-         EVP_CipherFinal_ex(context, data + size, &size) == 1;
-}
-
 }  // namespace
 
-EVP_CIPHER_CTX* get_cipher_context(TlsCipherSuite suite) {
-  using CipherContext = OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free>;
-  thread_local std::array<CipherContext, kSuiteAlgorithms.size()> contexts;
+CipherContext& get_cipher_context(TlsCipherSuite suite) {
+  thread_local std::array<std::optional<CipherContext>, kSuiteAlgorithms.size()> contexts;
   const size_t index = get_suite_index(suite);
-  CipherContext& context = contexts.at(index);
-  if (!context) {
-    context.reset(EVP_CIPHER_CTX_new());
-    const EVP_CIPHER* cipher = EVP_get_cipherbyname(kSuiteAlgorithms[index].cipher_name);
-    TICKARENA_ASSERT_EQ(EVP_EncryptInit_ex2(context.get(), cipher, nullptr, nullptr, nullptr), 1);
-  }
-  return context.get();
+  std::optional<CipherContext>& context = contexts.at(index);
+  return context ? *context : context.emplace(kSuiteAlgorithms[index].cipher_name);
 }
 
 TlsTrafficKey::TlsTrafficKey(TlsCipherSuite suite, const TlsTrafficSecret& secret)
@@ -103,21 +89,17 @@ void TlsTrafficKey::update_secret() {
   erase_context_key(suite_);
 }
 
-EVP_CIPHER_CTX* TlsTrafficKey::start_record(ByteView record, bool is_sealing) {
+CipherContext::Key TlsTrafficKey::get_key() const {
+  return {key_.data(), kSuiteAlgorithms[get_suite_index(suite_)].key_size};
+}
+
+std::array<unsigned char, 12> TlsTrafficKey::take_nonce() {
   std::array<unsigned char, 12> nonce = initialization_vector_;
   for (size_t index = 0; index < sizeof(sequence_number_); ++index) {
     nonce[nonce.size() - 1 - index] ^= static_cast<unsigned char>(sequence_number_ >> (8 * index));
   }
   ++sequence_number_;
-  EVP_CIPHER_CTX* const context = get_cipher_context(suite_);
-  int size = 0;
-  const bool has_started =
-      EVP_CipherInit_ex2(context, nullptr, key_.data(), nonce.data(), is_sealing ? 1 : 0,
-                         nullptr) == 1 &&
-      EVP_CipherUpdate(context, nullptr, &size,
-                       reinterpret_cast<const unsigned char*>(record.data()), kTlsHeaderSize) == 1;
-  TICKARENA_ASSERT(has_started);
-  return context;
+  return nonce;
 }
 
 void TlsTrafficKey::seal_record(TlsContentType type, ByteView content, Bytes& output) {
@@ -128,12 +110,9 @@ void TlsTrafficKey::seal_record(TlsContentType type, ByteView content, Bytes& ou
   output.append(header.data(), header.size());
   const size_t text_offset = output.size();
   output.append(content).push_back(static_cast<char>(type));
-  EVP_CIPHER_CTX* const context = start_record({header.data(), header.size()}, /*is_sealing=*/true);
   std::array<char, kTlsTagSize> tag{};
-  const bool is_sealed =
-      transform_text(context, std::span(output).subspan(text_offset)) &&
-      EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTlsTagSize, tag.data()) == 1;
-  TICKARENA_ASSERT(is_sealed);
+  get_cipher_context(suite_).seal_text(get_key(), take_nonce(), {header.data(), header.size()},
+                                       std::span(output).subspan(text_offset), tag);
   output.append(tag.data(), tag.size());
 }
 
@@ -142,11 +121,9 @@ std::optional<TlsContentType> TlsTrafficKey::open_record(ByteView record, Bytes&
   const size_t text_offset = output.size();
   output.append(record.substr(kTlsHeaderSize));
   const std::span text(&output[text_offset], record.size() - kTlsHeaderSize - kTlsTagSize);
-  char* const tag = text.data() + text.size();
-  EVP_CIPHER_CTX* const context = start_record(record, /*is_sealing=*/false);
-  if (EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTlsTagSize, tag) != 1 ||
-      !transform_text(context, text)) {
-    ERR_clear_error();
+  if (!get_cipher_context(suite_).open_text(get_key(), take_nonce(),
+                                            record.substr(0, kTlsHeaderSize), text,
+                                            std::span(output).last<kTlsTagSize>())) {
     output.resize(text_offset);
     return std::nullopt;
   }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bytes.hpp"
+#include "runtime/cipher_context.hpp"
 
 namespace tickarena {
 
@@ -24,7 +25,7 @@ enum class TlsContentType : uint8_t {
 };
 
 inline constexpr size_t kTlsHeaderSize = 5;
-inline constexpr size_t kTlsTagSize = 16;
+inline constexpr size_t kTlsTagSize = CipherContext::kTagSize;
 inline constexpr size_t kTlsContentSizeMax = 1 << 14;
 
 /// Key material, which is erased with its owner.
@@ -38,7 +39,7 @@ using TlsTrafficSecret = SecretBytes<48>;
 
 /// The connections of a thread share one context: expanding the key for each record costs less
 /// than the cache misses of a context per connection (journal/tls-records.md).
-[[nodiscard]] EVP_CIPHER_CTX* get_cipher_context(TlsCipherSuite suite);
+[[nodiscard]] CipherContext& get_cipher_context(TlsCipherSuite suite);
 
 /// Protects the TLS 1.3 records of one direction (RFC 8446, 5.2 to 5.4, 7.2 and 7.3) with OpenSSL's
 /// AEAD and key derivation. Each record takes the next sequence number.
@@ -63,8 +64,9 @@ class TlsTrafficKey {
 
  private:
   void derive_key();
-  /// Sets the key and the next nonce, and authenticates the header that `record` starts with.
-  EVP_CIPHER_CTX* start_record(ByteView record, bool is_sealing);
+  [[nodiscard]] CipherContext::Key get_key() const;
+  /// Returns the nonce of the next sequence number, and advances that.
+  std::array<unsigned char, 12> take_nonce();
 
   TlsCipherSuite suite_;
   SecretBytes<12> initialization_vector_{};

@@ -35,8 +35,15 @@ void ClientHost::on_websocket_opened(StreamId stream_id) {
 
 void ClientHost::Recipient::prefetch_state() const {
   prefetch_object(driver);
-  prefetch_object(client);
+  if (sends_commands) {
+    prefetch_object(client);
+  } else {
+    prefetch_object(&client->get_view_session());
+  }
   prefetch_bytes(observer, kObserverBytes);
+}
+
+void ClientHost::Recipient::prefetch_view() const {
   if (const view::View* view = client->get_view_session().get_view()) {
     view->prefetch(PrefetchStage::kHeaders);
     view->prefetch(PrefetchStage::kNeighbors);
@@ -44,17 +51,41 @@ void ClientHost::Recipient::prefetch_state() const {
   }
 }
 
-void ClientHost::on_websocket_message(StreamId stream_id, ByteView message) {
-  const Recipient& recipient = recipients_.at(stream_id);
-  if (std::exchange(prefetched_stream_id_, stream_id) != stream_id) {
-    recipient.prefetch_state();
+void ClientHost::prefetch_messages(std::span<const StreamId> stream_ids) {
+  for (const StreamId stream_id : stream_ids) {
+    if (const auto entry = recipients_.find(stream_id); entry != recipients_.end()) {
+      entry->second.prefetch_state();
+    }
   }
-  DriverSocket& socket = *recipient.socket;
+}
+
+void ClientHost::on_websocket_message(StreamId stream_id, ByteView message) {
   const Instant now = environment_.get_time();
-  detect_clock_suspension(now);
-  socket.driver_.report_clock_suspension(now);
+  const bool is_first_message = receiving_driver_ == nullptr || receiving_stream_id_ != stream_id;
+  if (is_first_message) {
+    finish_messages();
+  }
+  // That poll may have closed this socket.
+  const auto entry = recipients_.find(stream_id);
+  if (entry == recipients_.end()) {
+    return;
+  }
+  DriverSocket& socket = *entry->second.socket;
+  if (is_first_message) {
+    entry->second.prefetch_view();
+    receiving_driver_ = &socket.driver_;
+    receiving_stream_id_ = stream_id;
+    detect_clock_suspension(now);
+    socket.driver_.report_clock_suspension(now);
+  }
+  received_at_ = now;
   socket.get_session().on_socket_message(now, message);
-  socket.driver_.poll_client(now);
+}
+
+void ClientHost::finish_messages() {
+  if (ClientDriver* driver = std::exchange(receiving_driver_, nullptr)) {
+    driver->poll_client(received_at_);
+  }
 }
 
 void ClientHost::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
@@ -66,6 +97,7 @@ void ClientHost::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
 }
 
 Instant ClientHost::poll() {
+  finish_messages();
   const Instant now = environment_.get_time();
   if (timers_.find_next_deadline() <= now) {
     detect_clock_suspension(now);
@@ -89,7 +121,8 @@ void DriverSocket::connect(const std::string& url) {
   ClientHost& host = driver_.host_;
   if (const Result<StreamId> stream_id = host.transport_.connect(url, driver_.stream_options_)) {
     stream_id_ = *stream_id;
-    host.recipients_[*stream_id] = {this, &driver_, driver_.client_, driver_.observer_};
+    host.recipients_[*stream_id] = {this, &driver_, driver_.client_, driver_.observer_,
+                                    driver_.client_->get_command_session() != nullptr};
   } else {
     has_connect_failed_ = true;
     driver_.request_poll();
@@ -128,6 +161,9 @@ ClientDriver::~ClientDriver() {
     socket.close();
   }
   host_.timers_.remove_timer(timer_index_);
+  if (host_.receiving_driver_ == this) {
+    host_.receiving_driver_ = nullptr;
+  }
 }
 
 void ClientDriver::start(client::ArenaClient& client, const client::ArenaObserver& observer) {

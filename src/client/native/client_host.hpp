@@ -35,22 +35,30 @@ class ClientHost final : private WebSocketHandler, private Poller {
     const ClientDriver* driver;
     const client::ArenaClient* client;
     const client::ArenaObserver* observer;
+    bool sends_commands;
 
     void prefetch_state() const;
+    void prefetch_view() const;
   };
 
   void on_websocket_opened(StreamId stream_id) override;
+  void prefetch_messages(std::span<const StreamId> stream_ids) override;
   void on_websocket_message(StreamId stream_id, ByteView message) override;
   void on_websocket_closed(StreamId stream_id, uint16_t code) override;
   Instant poll() override;
 
+  /// Polls the client that got the last messages, once for all of them.
+  void finish_messages();
   /// Compares the wall clock with the monotonic one, which stops while the machine sleeps.
   void detect_clock_suspension(Instant now);
 
   Environment& environment_;
   WebSocketTransport transport_;
   boost::unordered_flat_map<StreamId, Recipient, std::hash<StreamId>> recipients_;
-  StreamId prefetched_stream_id_;
+  /// Null unless a client has got messages since its last poll.
+  ClientDriver* receiving_driver_ = nullptr;
+  StreamId receiving_stream_id_;
+  Instant received_at_;
   DeadlineQueue timers_;
   /// By timer index.
   std::vector<ClientDriver*> drivers_;

@@ -3,6 +3,7 @@
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "base/metrics.hpp"
+#include "base/prefetch.hpp"
 #include "simulation/formats/command.hpp"
 
 namespace tickarena {
@@ -65,9 +66,7 @@ CommandRelay::CommandRelay(Environment& environment, SessionLinks& links,
       authority_(authority),
       transport_(transport),
       host_(host),
-      last_handle_(links.add_relay(environment, *this)),
-      batcher_(environment,
-               std::bind_front(&SessionLinks::send_requests, &links, std::ref(environment))) {
+      last_handle_(links.add_relay(environment, *this)) {
   environment_.add_poller(*this);
 }
 
@@ -122,6 +121,14 @@ void CommandRelay::remove_client(StreamId stream_id) {
   if (const auto entry = clients_.find(stream_id); entry != clients_.end()) {
     release_handle(*entry->second);
     clients_.erase(entry);
+  }
+}
+
+void CommandRelay::prefetch_clients(std::span<const StreamId> stream_ids) const {
+  for (const StreamId stream_id : stream_ids) {
+    if (const auto entry = clients_.find(stream_id); entry != clients_.end()) {
+      prefetch_object(entry->second.get());
+    }
   }
 }
 
@@ -208,7 +215,8 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
                                            validation.error().message});
     return {};
   }
-  pb::SubmitCommand& forwarded = batcher_.add_command(client.leader_id, client.tick_deadline);
+  pb::SubmitCommand& forwarded = forwarded_command_;
+  forwarded.Clear();
   forwarded.set_handle(client.open_request.handle());
   forwarded.set_sequence(command.sequence);
   forwarded.set_target_tick(command.target_tick.value);
@@ -221,6 +229,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
     forwarded.set_refusal_code(static_cast<uint32_t>(validation.error().code));
     forwarded.set_refusal_message(validation.error().message);
   }
+  links_.get_batcher().add_command(environment_, client.leader_id, client.tick_deadline, forwarded);
   return {};
 }
 
@@ -273,12 +282,13 @@ void CommandRelay::send_open_request(Client& client) {
   last_handle_ += links_.get_relay_count();
   client.open_request.set_handle(last_handle_);
   clients_by_handle_[last_handle_] = &client;
-  batcher_.add_open(*leader_id, client.open_request);
+  links_.get_batcher().add_open(environment_, *leader_id, client.open_request);
 }
 
 void CommandRelay::release_handle(Client& client) {
   if (clients_by_handle_.erase(client.open_request.handle()) > 0) {
-    batcher_.add_closed_handle(client.leader_id, client.open_request.handle());
+    links_.get_batcher().add_closed_handle(environment_, client.leader_id,
+                                           client.open_request.handle());
   }
 }
 
@@ -302,20 +312,35 @@ void CommandRelay::fail_session(Client& client, const Error& error) {
   host_.fail_session(client.stream_id, error);
 }
 
-void CommandRelay::handle_responses(NodeId leader_id, Duration clock_offset,
-                                    const pb::SessionResponseBatch& batch) {
-  batcher_.set_clock_offset(leader_id, clock_offset);
-  const auto dispatch = [&](const auto& responses) {
-    for (const auto& response : responses) {
-      if (const auto entry = clients_by_handle_.find(response.handle());
-          entry != clients_by_handle_.end()) {
-        handle_response(*entry->second, response);
-      }
+void CommandRelay::handle_responses(const pb::SessionResponseBatch& batch) {
+  const auto dispatch = [&](uint64_t handle, const auto& response) {
+    if (const auto entry = clients_by_handle_.find(handle); entry != clients_by_handle_.end()) {
+      handle_response(*entry->second, response);
     }
   };
-  dispatch(batch.opened());
-  dispatch(batch.outcomes());
-  dispatch(batch.closed());
+  for (const pb::SessionOpened& opened : batch.opened()) {
+    dispatch(opened.handle(), opened);
+  }
+  for (const pb::CommandOutcome& outcome : batch.outcomes()) {
+    if (outcome.error_code() != 0) {
+      dispatch(outcome.handle(), outcome);
+    } else {
+      dispatch(outcome.handle(), RelayedAcknowledgement(batch, outcome));
+    }
+  }
+  for (const pb::SessionClosed& closed : batch.closed()) {
+    dispatch(closed.handle(), closed);
+  }
+}
+
+void CommandRelay::handle_acknowledgements(
+    std::span<const RelayedAcknowledgement> acknowledgements) {
+  for (const RelayedAcknowledgement& acknowledgement : acknowledgements) {
+    if (const auto entry = clients_by_handle_.find(acknowledgement.handle);
+        entry != clients_by_handle_.end()) {
+      handle_response(*entry->second, acknowledgement);
+    }
+  }
 }
 
 void CommandRelay::handle_response(Client& client, const pb::SessionOpened& opened) {
@@ -337,17 +362,20 @@ void CommandRelay::handle_response(Client& client, const pb::SessionOpened& open
   send_message(client, message);
 }
 
-void CommandRelay::handle_response(Client& client, const pb::CommandOutcome& outcome) {
-  if (outcome.error_code() != 0) {
-    send_message(client,
-                 protocol::Refusal{outcome.sequence(), static_cast<ErrorCode>(outcome.error_code()),
-                                   outcome.error_message()});
-    return;
-  }
-  send_message(client, protocol::Acknowledgement{
-                           .arena_id = client.get_arena_id(),
-                           .command = {outcome.sequence(), Tick{outcome.tick()}, outcome.index()},
-                           .commit_latency_us = outcome.commit_latency_us()});
+void CommandRelay::handle_response(Client& client, const pb::CommandOutcome& refusal) {
+  send_message(client,
+               protocol::Refusal{refusal.sequence(), static_cast<ErrorCode>(refusal.error_code()),
+                                 refusal.error_message()});
+}
+
+void CommandRelay::handle_response(Client& client, const RelayedAcknowledgement& acknowledgement) {
+  // A partition's phase can change during an epoch.
+  client.tick_deadline = acknowledgement.tick_deadline.value_or(client.tick_deadline);
+  send_message(client,
+               protocol::Acknowledgement{.arena_id = client.get_arena_id(),
+                                         .command = {acknowledgement.sequence, acknowledgement.tick,
+                                                     acknowledgement.index},
+                                         .commit_latency_us = acknowledgement.commit_latency_us});
 }
 
 void CommandRelay::handle_response(Client& client, const pb::SessionClosed& closed) {
@@ -384,7 +412,7 @@ Instant CommandRelay::poll() {
     next_check_time_ = now + kCheckInterval;
     check_clients(now);
   }
-  return std::min(clients_.empty() ? kNever : next_check_time_, batcher_.flush());
+  return clients_.empty() ? kNever : next_check_time_;
 }
 
 void CommandRelay::check_clients(Instant now) {

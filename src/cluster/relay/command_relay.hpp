@@ -8,7 +8,6 @@
 #include "client/protocol/command_messages.hpp"
 #include "cluster/auth/token.hpp"
 #include "cluster/auth/usage_limiter.hpp"
-#include "cluster/relay/session_batcher.hpp"
 #include "cluster/relay/session_links.hpp"
 #include "net/websocket_transport.hpp"
 
@@ -59,10 +58,12 @@ class CommandRelay final : private Poller {
   void leave_epoch(StreamId stream_id);
   /// Follows the end of any connection.
   void remove_client(StreamId stream_id);
+  /// Precedes handle_request(); see StreamHandler::prefetch_input().
+  void prefetch_clients(std::span<const StreamId> stream_ids) const;
 
   // For SessionLinks.
-  void handle_responses(NodeId leader_id, Duration clock_offset,
-                        const pb::SessionResponseBatch& batch);
+  void handle_responses(const pb::SessionResponseBatch& batch);
+  void handle_acknowledgements(std::span<const RelayedAcknowledgement> acknowledgements);
   void set_leader(PartitionId partition_id, std::optional<NodeId> leader_id);
 
  private:
@@ -100,7 +101,8 @@ class CommandRelay final : private Poller {
   Result<void> handle_request(Client& client, const protocol::SubmitCommand& command);
   Result<void> handle_request(Client& client, const protocol::Probe& probe);
   void handle_response(Client& client, const pb::SessionOpened& opened);
-  void handle_response(Client& client, const pb::CommandOutcome& outcome);
+  void handle_response(Client& client, const pb::CommandOutcome& refusal);
+  void handle_response(Client& client, const RelayedAcknowledgement& acknowledgement);
   void handle_response(Client& client, const pb::SessionClosed& closed);
 
   /// Returns false, and stops reading from the client for a while, if it exceeds its message rate.
@@ -131,7 +133,8 @@ class CommandRelay final : private Poller {
   /// removed.
   boost::unordered_flat_map<std::pair<uint64_t, uint64_t>, TokenBucket> command_buckets_;
   uint64_t last_handle_;
-  SessionBatcher batcher_;
+  /// Reused, so that a command needs no allocation.
+  pb::SubmitCommand forwarded_command_;
   Bytes encoded_message_;
   Instant next_check_time_{};
 };

@@ -25,6 +25,9 @@ enum Priority : uint8_t { kStudentPriority, kSpectatorPriority, kPriorityCount }
 /// one ViewerList, which says what it waits for; a blocked viewer is in none.
 struct Viewer
     : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  /// A write uses the members up to `next_snapshot_at`.
+  static constexpr size_t kWrittenBytes = 128;
+
   StreamId stream_id;
   /// Null until the viewer has subscribed.
   Audience* audience = nullptr;
@@ -34,6 +37,8 @@ struct Viewer
   LogGeneration generation;
   /// Set once a new generation has cleared a `next_tick` that the viewer had.
   bool has_left_generation = false;
+  /// Set from FanOut's prefetch until its write.
+  bool is_prefetched = false;
   /// Set while the viewer needs a snapshot.
   std::optional<protocol::SnapshotReason> snapshot_reason;
   /// Set until the ring has confirmed the view that a resuming viewer holds.

@@ -1,10 +1,12 @@
 #include "roles/router/fan_out.hpp"
 
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "base/metrics.hpp"
+#include "base/prefetch.hpp"
 
 namespace tickarena {
 namespace {
@@ -21,6 +23,8 @@ constexpr size_t kLiveStudentWriteCost = 1;
 /// Paced writes accumulate for this long, so that one wake-up makes many.
 constexpr Duration kPacedSliceInterval = 2ms;
 constexpr size_t kBuffersPerWriteMax = 64;
+/// The viewers whose cache misses overlap. Their state must outlast as many writes in the cache.
+constexpr size_t kPrefetchedViewerCountMax = 16;
 /// While spectators are overdue, one write in this many still goes to a joining spectator.
 constexpr uint32_t kOverdueWritesPerCatchUp = 16;
 /// Once a spectator's next frame has waited this long, which still leaves its view live, students
@@ -153,9 +157,12 @@ void record_written_ticks(Metrics& metrics, const Viewer& viewer, Tick first_tic
 
 }  // namespace
 
-FanOut::FanOut(WebSocketTransport& transport, Metrics& metrics,
+FanOut::FanOut(WebSocketTransport& transport, Metrics& metrics, uint32_t loop_count,
                std::function<void(const FeedRequest&)> send_request)
-    : transport_(transport), metrics_(metrics), send_request_(std::move(send_request)) {
+    : transport_(transport),
+      metrics_(metrics),
+      loop_count_(loop_count),
+      send_request_(std::move(send_request)) {
   for (size_t i = 0; i < state_messages_.size(); ++i) {
     state_messages_[i] =
         make_websocket_message(protocol::StreamStatus{static_cast<StreamState>(i + 1)});
@@ -176,6 +183,9 @@ void FanOut::start_stream(Audience& audience, LogGeneration generation) {
 }
 
 void FanOut::add_frame(Audience& audience, SharedFrame frame) {
+  if (audience.viewer_count > 0) {
+    prefetch_elements(frame->get_message());
+  }
   audience.ring.add_frame(std::move(frame));
   if (audience.is_large) {
     large_audience_queue_.splice(large_audience_queue_.end(),
@@ -232,17 +242,23 @@ Instant FanOut::write_slice(Instant now, SpectatorCounts counts) {
     if (queue == nullptr) {
       return std::min(live_queues_[kSpectatorPriority].empty()
                           ? kNever
-                          : pacer_.get_next_write_time() + kPacedSliceInterval,
+                          : small_audience_schedule_.get_next_write_time() + kPacedSliceInterval,
                       large_audience_queue_.empty()
                           ? kNever
                           : large_audience_schedule_.get_next_write_time() + kPacedSliceInterval);
     }
     if (queue == &live_queues_[kSpectatorPriority]) {
-      pacer_.record_write(now, counts.in_small_audiences);
+      small_audience_schedule_.record_write(
+          now, compute_small_audience_cycle(counts.in_small_audiences * loop_count_),
+          counts.in_small_audiences);
     } else if (queue == &large_audience_queue_) {
       large_audience_schedule_.record_write(now, kLargeAudienceCycle, counts.in_large_audiences);
     }
     Viewer& viewer = queue->front();
+    if (!viewer.is_prefetched) {
+      prefetch_viewers(*queue);
+    }
+    viewer.is_prefetched = false;
     queue->pop_front();
     has_served_catch_up[viewer.priority] |= queue == &catch_up_queues_[viewer.priority];
     if (queue == &live_queues_[kStudentPriority] && skips_write(viewer)) {
@@ -265,6 +281,19 @@ Instant FanOut::write_slice(Instant now, SpectatorCounts counts) {
     }
   }
   return now;
+}
+
+void FanOut::prefetch_viewers(ViewerList& queue) {
+  boost::container::static_vector<StreamId, kPrefetchedViewerCountMax> stream_ids;
+  for (Viewer& viewer : queue) {
+    prefetch_bytes(&viewer, Viewer::kWrittenBytes);
+    viewer.is_prefetched = true;
+    stream_ids.push_back(viewer.stream_id);
+    if (stream_ids.size() == kPrefetchedViewerCountMax) {
+      break;
+    }
+  }
+  transport_.prefetch_writes({stream_ids.data(), stream_ids.size()});
 }
 
 bool FanOut::has_waiting_spectator(Duration delay, Instant now) const {
@@ -294,7 +323,7 @@ ViewerList* FanOut::select_live_spectator_queue(Instant now) {
        get_wait_start(large_queue.front()) < get_wait_start(small_queue.front()))) {
     return &large_queue;
   }
-  if (!small_queue.empty() && now >= pacer_.get_next_write_time() &&
+  if (!small_queue.empty() && now >= small_audience_schedule_.get_next_write_time() &&
       (!is_large_queue_late || is_late(small_queue))) {
     return &small_queue;
   }

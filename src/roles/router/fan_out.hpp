@@ -5,7 +5,7 @@
 
 #include "net/websocket_transport.hpp"
 #include "roles/router/audience.hpp"
-#include "roles/router/spectator_pacer.hpp"
+#include "roles/router/write_schedule.hpp"
 
 namespace tickarena {
 
@@ -19,7 +19,7 @@ struct SpectatorCounts {
 ///
 /// A write costs the same whatever its size, and each one carries all the ticks that its viewer
 /// lacks. So a large audience gets as few writes as its latency target allows, at evenly staggered
-/// times. Other spectators get one write per tick while there is CPU to spare.
+/// times. Other spectators share a budget of writes, which gives a few of them one per tick.
 class FanOut {
  public:
   /// With this many spectators on one router, an audience is large.
@@ -38,7 +38,7 @@ class FanOut {
   static constexpr Duration kSlowViewerPeriod = 30s;
   static constexpr Duration kPeriodicSnapshotInterval = 2s;
 
-  FanOut(WebSocketTransport& transport, Metrics& metrics,
+  FanOut(WebSocketTransport& transport, Metrics& metrics, uint32_t loop_count,
          std::function<void(const FeedRequest&)> send_request);
 
   /// See StreamStart.
@@ -63,8 +63,6 @@ class FanOut {
   /// Returns true if a further spectator would make the others late.
   [[nodiscard]] bool is_overloaded(Instant now) const;
 
-  SpectatorPacer& get_pacer() { return pacer_; }
-
  private:
   /// One buffer of a write, and the state of the viewer once the transport has taken it.
   struct WriteStep {
@@ -78,6 +76,7 @@ class FanOut {
   [[nodiscard]] bool has_waiting_spectator(Duration delay, Instant now) const;
   ViewerList* select_queue(Instant now);
   ViewerList* select_spectator_queue(Instant now);
+  void prefetch_viewers(ViewerList& queue);
   /// Returns the number of bytes offered to the transport.
   size_t serve_viewer(Viewer& viewer, Instant now);
   void plan_write(Viewer& viewer, Instant now);
@@ -88,11 +87,13 @@ class FanOut {
 
   WebSocketTransport& transport_;
   Metrics& metrics_;
+  uint32_t loop_count_;
   std::function<void(const FeedRequest&)> send_request_;
   /// StreamStatus messages as WebSocket frames, by StreamState.
   std::array<Bytes, 5> state_messages_;
   /// Viewers that were current when a frame or state arrived, in order of waiting time.
   ViewerLists live_queues_;
+  WriteSchedule small_audience_schedule_;
   /// Takes the place of `live_queues_` for the spectators of large audiences.
   ViewerList large_audience_queue_;
   WriteSchedule large_audience_schedule_;
@@ -100,7 +101,6 @@ class FanOut {
   uint32_t overdue_write_count_ = 0;
   /// When a spectator was last written within kOverloadDelay, or none was waiting.
   Instant kept_up_at_{};
-  SpectatorPacer pacer_;
 
   /// The write being planned.
   std::vector<ByteView> buffers_;

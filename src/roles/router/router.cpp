@@ -398,6 +398,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         std::vector<FeedUpdate> batch(std::move_iterator(updates.begin()),
                                       std::move_iterator(updates.end()));
         updates.clear();
+        session_links_.post_acknowledgements(index);
         loops_[index].queue->post([&viewers = *loops_[index].viewers, batch = std::move(batch),
                                    now] { viewers.apply_updates(batch, now); });
       }

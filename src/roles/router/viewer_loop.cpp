@@ -56,7 +56,7 @@ ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_aut
                    {.transfer_timeout = kSubscribeTimeout,
                     .response_headers = {{"Access-Control-Allow-Origin", "*"}}},
                    *this),
-      fan_out_(transport_, environment.get_metrics(), callbacks_.send_request),
+      fan_out_(transport_, environment.get_metrics(), loop_count, callbacks_.send_request),
       sensors_(transport_, callbacks_.send_request),
       relay_(environment, session_links, token_authority, transport_, *this),
       handover_(environment.generate_random(), loop_count),
@@ -77,8 +77,6 @@ Result<void> ViewerLoop::listen(const RouterOptions& options, bool joins_listene
 void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at) {
   const Instant now = environment_.get_time();
   updates_late_until_ = now - posted_at > kTickPeriod ? now + 2 * kTickPeriod : now;
-  fan_out_.get_pacer().record_delay(now - posted_at,
-                                    spectator_counts_.in_small_audiences * loop_count_);
   access_.apply_revocations(updates);
   for (const auto& [arena_id, event] : updates) {
     const auto found = audiences_.find(arena_id);
@@ -151,6 +149,10 @@ void ViewerLoop::on_websocket_opened(StreamId stream_id) {
   }
 }
 
+void ViewerLoop::prefetch_messages(std::span<const StreamId> stream_ids) {
+  relay_.prefetch_clients(stream_ids);
+}
+
 void ViewerLoop::on_websocket_message(StreamId stream_id, ByteView message) {
   if (const Result<void> result = handle_request(viewers_.at(stream_id), message); !result) {
     fail_viewer(stream_id, result.error());
@@ -170,9 +172,6 @@ void ViewerLoop::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
 
 Instant ViewerLoop::poll() {
   const Instant now = environment_.get_time();
-  if (environment_.has_handshake_backlog()) {
-    fan_out_.get_pacer().record_handshake_backlog(now);
-  }
   // With the half for unsubscribed viewers, this leaves a sixth of the free files for peer links.
   const uint32_t http_file_count =
       std::min(open_file_limit_ / 5, (open_file_limit_ - quota_.get_count()) / 3);

@@ -56,6 +56,7 @@ class ViewerLoop final : private HttpHandler,
 
   void on_http_request(StreamId stream_id, HttpRequest request) override;
   void on_websocket_opened(StreamId stream_id) override;
+  void prefetch_messages(std::span<const StreamId> stream_ids) override;
   void on_websocket_message(StreamId stream_id, ByteView message) override;
   void on_websocket_writable(StreamId stream_id) override;
   void on_websocket_closed(StreamId stream_id, uint16_t code) override;

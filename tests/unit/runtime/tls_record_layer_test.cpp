@@ -92,12 +92,10 @@ const Bytes kKeyUpdate = decode_hex("1800000100");
 const Bytes kKeyUpdateRequest = decode_hex("1800000101");
 
 /// Returns a function of the key in this thread's context.
-std::array<unsigned char, 16> read_context_key_stream(TlsCipherSuite suite) {
-  std::array<unsigned char, 16> block{};
-  int size = 0;
-  EVP_CIPHER_CTX* const context = get_cipher_context(suite);
-  EXPECT_EQ(EVP_EncryptInit_ex2(context, nullptr, nullptr, block.data(), nullptr), 1);
-  EXPECT_EQ(EVP_EncryptUpdate(context, block.data(), &size, block.data(), block.size()), 1);
+std::array<char, 16> read_context_key_stream(TlsCipherSuite suite) {
+  std::array<char, 16> block{};
+  std::array<char, kTlsTagSize> tag{};
+  get_cipher_context(suite).seal_text({}, std::array<unsigned char, 12>{}, {}, block, tag);
   return block;
 }
 

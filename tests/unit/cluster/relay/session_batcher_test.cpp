@@ -37,8 +37,8 @@ struct Leader final : PeerHandler {
 struct Sender final : Poller {
   explicit Sender(Environment& environment)
       : network(environment, NodeId{2}, "test"),
-        batcher(environment, [this](NodeId leader_id, const auto& requests) {
-          network.send(leader_id, Channel::kSession, requests);
+        batcher(environment, [this](NodeId leader_id, ByteView message) {
+          network.send_bytes(leader_id, Channel::kSession, message);
         }) {
     environment.add_poller(*this);
     network.connect(kLeaderId, "leader:1");
@@ -68,7 +68,9 @@ TEST(SessionBatcher, SharesWritesWithoutDelayingAnyCommandToALaterTick) {
           compute_clock_offset(sender.network, kLeaderId, sender_environment.get_time()));
       // As old as the leader's uptime.
       Instant tick_deadline{};
-      sender.batcher.add_command(kLeaderId, tick_deadline).set_sequence(sequence);
+      pb::SubmitCommand command;
+      command.set_sequence(sequence);
+      sender.batcher.add_command(sender_environment, kLeaderId, tick_deadline, command);
       undelayed_arrival_times.push_back(leader.environment.get_time() + latency + 10us);
       simulation.run_for(simulation.get_random().draw_duration(20us, 400us));
     }
