@@ -4,7 +4,7 @@
 
 At 2 and 4 times the capacity on shared cores, 0.1.0 admitted every class, and running ones had a p99 of 443
 and 1,417 ms. Each process compared its own CPU time with all cores of the host, so none reached its threshold.
-`status` said "ready". **Admission on shared cores is still open.**
+`status` said "ready".
 
 ## What the product has
 
@@ -19,6 +19,19 @@ and 1,417 ms. Each process compared its own CPU time with all cores of the host,
 
 Checked with `tickarena up`, mock control group files, and 20 ms added to each `fdatasync`: `status` named the
 three disks within 3 s, and a creation was refused at 90% of the memory limit and accepted again at 10%.
+
+## A queue, and shedding
+
+Each sequencer queues wakes, and uses its share of the headroom that simulators report to it directly. A wake reserves the mean cost of the arena's last run, which its hibernation logs, or
+1 us per body that starts awake. The queue takes back an underestimate once it is measured, by holding the newest arenas' ticks, which changes no log rule. A new leader forgets those holds.
+The signal is the median tick age above its recent minimum, which leaves out the constant delays that misled the prototype below.
+
+`class_surge` at an eighth of its size, on 4 cores of a shared machine without TLS, one run each, the first under more outside load: the running classes' p99
+fell from 834 to 47 ms, and their slowest rose from 37 to 60 ticks/s. The parts were not measured separately, and the thresholds are not calibrated on 32 cores.
+Those runs had no reservations.
+
+Clients of 0.3.0 reject an unknown stream state, so routers send `overloaded` for a waiting arena. The client core reports `waiting` for an overloaded
+arena without a tick, or without one for 3 s. The API has the leader's exact state.
 
 ## The prototype
 

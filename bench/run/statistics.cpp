@@ -171,7 +171,7 @@ class ArenaAnalysis {
       return;
     }
     const int last_tick = find_newest_tick(stop_us);
-    if (find_newest_tick(INT64_MAX) == last_tick) {
+    if (find_newest_tick(INT64_MAX) == last_tick && !group_.may_be_refused) {
       run_.stalled_arena_ids.push_back(records_.arena_id.value);
     }
     // An arena does not tick before its first client, whose wait is reported as join latency.

@@ -148,9 +148,19 @@ void Student::submit_command(const world::Command& command, Duration due) {
   record.set_checksum(static_cast<uint32_t>(hash_bytes(payload)));
   submitted_.push_back(&record);
   NativeClient* const client = find_client();
-  const Result<client::CommandId> id =
-      client != nullptr ? client->submit_command(payload)
-                        : make_error(ErrorCode::kUnavailable, "the student has not joined");
+  const auto submit = [&]() -> Result<client::CommandId> {
+    if (client == nullptr) {
+      return make_error(ErrorCode::kUnavailable, "the student has not joined");
+    }
+    // The SDKs' join has not returned yet.
+    if (!has_been_live() &&
+        client->get_view_session().get_status(get_context().shard.clock.to_instant(due)) ==
+            client::ViewStatus::kWaiting) {
+      return make_error(ErrorCode::kOverloaded, "the arena waits for admission");
+    }
+    return client->submit_command(payload);
+  };
+  const Result<client::CommandId> id = submit();
   if (id) {
     ++outstanding_count_;
     return;

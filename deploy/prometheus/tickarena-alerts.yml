@@ -43,7 +43,7 @@ groups:
         annotations:
           summary: "Arenas that are stale on router {{ $labels.instance }}: {{ $value }}"
       - alert: TickarenaArenasHeld
-        expr: sum by (reason) (tickarena_impaired_arenas{reason=~"starting|overloaded"}) > 0
+        expr: sum by (reason) (tickarena_impaired_arenas{reason=~"waiting|starting|overloaded"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations:

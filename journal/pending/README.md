@@ -5,6 +5,5 @@ Patches that have not passed the checks. Apply one with `git apply --3way`, and 
 | Patch | State |
 |---|---|
 | `projection-travel` | Limits how far a joint projection moves a body, because queries assume 2 m per step. No test shows the need |
-| `admission` | Admission queue, shedding and zone reserve. Passes 60 simulation seeds and `smoke`; other real-process suites have not run |
 | `slow-nodes` | Eviction of slow, lossy and flapping sequencers and routers. Unverified |
 | `input-deadline` | See [router.md](router.md) |

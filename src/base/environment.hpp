@@ -106,6 +106,8 @@ struct ProcessUsage {
   float memory_utilization = 0;
   /// Equal for the processes of one host that have the same cores; 0 under a lower CPU quota.
   uint64_t cpu_set_id = 0;
+  /// Of the control group; 0 without one.
+  uint32_t memory_limit_mib = 0;
 };
 
 /// Of the calling thread, since it started.

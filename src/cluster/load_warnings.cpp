@@ -74,6 +74,13 @@ std::vector<std::string> find_load_warnings(const pb::ClusterMap& map) {
       add_node_warnings(node, warnings);
     }
   }
+  uint32_t waiting_count = 0;
+  for (const pb::PartitionEntry& partition : map.partitions()) {
+    waiting_count += partition.load().waiting_arena_count();
+  }
+  if (waiting_count != 0) {
+    warnings.push_back(fmt::format("{} arenas wait for capacity", waiting_count));
+  }
   add_clock_warnings(map, warnings);
   add_key_warnings(map, warnings);
   return warnings;

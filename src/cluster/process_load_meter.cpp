@@ -33,6 +33,7 @@ void ProcessLoadMeter::measure_load(Instant now, pb::NodeLoad& load) {
   load.set_main_loop_utilization(main_loop_utilization_);
   load.set_throttled_core_count(usage.throttled_core_count);
   load.set_memory_utilization(usage.memory_utilization);
+  load.set_memory_limit_mib(usage.memory_limit_mib);
   load.set_late_tick_share(tick_lateness_.get_late_share());
   load.set_slow_sync_share(sync_lateness_.get_late_share());
 }

@@ -7,14 +7,9 @@
 #include "cluster/cluster_health.hpp"
 
 namespace tickarena {
-namespace {
 
-constexpr float kCpuSetUtilizationMax = 0.85F;
-
-/// Omits replays and rebuilds, which yield to live ticks.
-float get_live_core_count(const pb::NodeEntry& node) {
-  const pb::NodeLoad& load = node.load();
-  switch (node.description().role()) {
+float get_live_core_count(pb::NodeRole role, const pb::NodeLoad& load) {
+  switch (role) {
     case pb::NODE_ROLE_GATEWAY:
       return load.main_loop_utilization();
     case pb::NODE_ROLE_SIMULATOR:
@@ -24,13 +19,12 @@ float get_live_core_count(const pb::NodeEntry& node) {
   }
 }
 
-}  // namespace
-
 Result<void> check_shared_core_capacity(const pb::ClusterMap& map) {
   std::map<uint64_t, float> used_core_counts;
   for (const pb::NodeEntry& node : map.nodes()) {
     if (node.is_alive() && node.load().cpu_set_id() != 0) {
-      used_core_counts[node.load().cpu_set_id()] += get_live_core_count(node);
+      used_core_counts[node.load().cpu_set_id()] +=
+          get_live_core_count(node.description().role(), node.load());
     }
   }
   for (const pb::NodeRole role : {pb::NODE_ROLE_SIMULATOR, pb::NODE_ROLE_SEQUENCER}) {

@@ -7,6 +7,11 @@ namespace tickarena {
 
 /// The rest of a memory limit is for running arenas that grow, and for the work of a lost node.
 inline constexpr float kMemoryUtilizationMax = 0.85F;
+/// Of the cores that several nodes share.
+inline constexpr float kCpuSetUtilizationMax = 0.85F;
+
+/// Omits replays and rebuilds, which yield to live ticks.
+[[nodiscard]] float get_live_core_count(pb::NodeRole role, const pb::NodeLoad& load);
 
 /// Returns the cores that a node's affinity mask and CPU quota allow.
 [[nodiscard]] inline double get_usable_core_count(const pb::NodeLoad& load) {

@@ -32,7 +32,9 @@ inline constexpr float kSequencerUtilizationMax = 0.6F;
                                                            PartitionId partition_id) {
   const pb::NodeEntry* leader =
       cluster.find_node(cluster.find_leader(partition_id).value_or(NodeId{}));
-  return leader == nullptr ? Result<void>() : check_sequencer_capacity(*leader);
+  return leader == nullptr || !cluster.find_leader(kControllerPartitionId)
+             ? Result<void>()
+             : check_sequencer_capacity(*leader);
 }
 
 }  // namespace tickarena

@@ -9,8 +9,6 @@ namespace {
 
 /// Receiving a tick, scheduling it, and sending its hash and frame.
 constexpr Duration kTickOverhead = 5us;
-/// The rest absorbs rebuilds, checkpoints, arenas that become busier, and a lost simulator.
-constexpr double kAdmissionUtilizationMax = 0.75;
 
 }  // namespace
 
@@ -34,11 +32,11 @@ Result<void> check_simulator_capacity(const pb::ClusterMap& map) {
       core_count += node.is_drain_requested() ? 0 : get_usable_core_count(node.load());
     }
   }
-  if (used_core_count > kAdmissionUtilizationMax * core_count) {
+  if (used_core_count > kSimulatorUtilizationMax * core_count) {
     return make_error(ErrorCode::kOverloaded,
                       "the cluster is at capacity: running arenas use {:.1f} of {:g} simulator "
                       "cores, and further ones start only below {:.0f}%",
-                      used_core_count, core_count, 100 * kAdmissionUtilizationMax);
+                      used_core_count, core_count, 100 * kSimulatorUtilizationMax);
   }
   TICKARENA_RETURN_IF_ERROR(check_shared_core_capacity(map));
   return check_memory_capacity(map);

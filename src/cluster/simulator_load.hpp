@@ -8,6 +8,8 @@ namespace tickarena {
 
 /// A replica whose tick takes this long is hot. Hot replicas are kept on distinct simulators.
 inline constexpr Duration kHotTickCost = 800us;
+/// The rest absorbs rebuilds, checkpoints, arenas that become busier, and a lost simulator.
+inline constexpr double kSimulatorUtilizationMax = 0.75;
 
 /// Adds a hosted replica that computes for `tick_cost` per tick to a simulator's `load`.
 void add_replica_load(pb::NodeLoad& load, Duration tick_cost);

@@ -16,6 +16,10 @@ class ControlGroup {
 
   /// In cores; infinite without a quota.
   [[nodiscard]] double get_cpu_quota() const { return cpu_quota_; }
+  /// Returns 0 without a limit.
+  [[nodiscard]] uint32_t get_memory_limit_mib() const {
+    return memory_statistics_path_.empty() ? 0 : static_cast<uint32_t>(memory_limit_bytes_ >> 20);
+  }
   /// Returns the share of the memory limit that anonymous pages take, or 0 without a limit. The
   /// page cache is excluded, because it fills any limit and the kernel reclaims it.
   [[nodiscard]] double measure_memory_utilization() const;

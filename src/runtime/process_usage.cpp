@@ -49,7 +49,8 @@ ProcessUsage measure_process_usage() {
       .thread_cpu_time = std::chrono::seconds(thread_time.tv_sec) + Duration(thread_time.tv_nsec),
       .throttled_core_count = static_cast<float>(std::ceil(core_count) - core_count),
       .memory_utilization = static_cast<float>(kControlGroup.measure_memory_utilization()),
-      .cpu_set_id = core_count < CPU_COUNT(&cores) ? 0 : hash_cpu_set(cores)};
+      .cpu_set_id = core_count < CPU_COUNT(&cores) ? 0 : hash_cpu_set(cores),
+      .memory_limit_mib = kControlGroup.get_memory_limit_mib()};
 }
 
 void use_hard_open_file_limit() {

@@ -41,6 +41,7 @@ const STATE_LABELS: Record<ArenaSummary["state"], string> = {
   starting: "Starting",
   live: "Running",
   overloaded: "Overloaded",
+  waiting: "Waiting",
   paused: "Paused by full disks",
   hibernated: "Idle",
   suspended: "Stopped after a fault",

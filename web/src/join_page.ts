@@ -63,7 +63,7 @@ async function joinWhenAvailable(link: PageLink, identity: Identity): Promise<Ar
           storesIdentity: link.role === "student",
           timeoutMs: JOIN_TIMEOUT_MS,
           onStatus: (status) => {
-            if (status === "full" || status === "suspended" || status === "paused") {
+            if (["full", "suspended", "paused", "waiting"].includes(status)) {
               clearTimeout(timer);
               showReason(STATUS_TEXTS[status].banner);
             }

@@ -27,6 +27,11 @@ export const STATUS_TEXTS: Record<ArenaStatus, StatusText> = {
     level: "warning",
     banner: "The servers have no room for more viewers. This page keeps trying.",
   },
+  waiting: {
+    label: "Waiting",
+    level: "warning",
+    banner: "The servers have no room for this arena now. It will run by itself once they do.",
+  },
   suspended: { label: "Suspended", level: "bad", banner: "This arena was stopped after a fault." },
   closed: { label: "Closed", level: "bad" },
 };

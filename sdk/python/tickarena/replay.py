@@ -17,7 +17,7 @@ from .types import Measurement, TickarenaError
 
 _VERIFICATION_TIMEOUT_S = 5
 _VERIFICATION_POLL_INTERVAL_S = 0.03
-_RUNNING_STATES = ("starting", "live", "overloaded")
+_RUNNING_STATES = ("waiting", "starting", "live", "overloaded")
 # The independent positions of src/client/binding.
 _VIEW_CURSOR, _VERIFICATION_CURSOR, _MEASUREMENT_CURSOR = range(3)
 # The numeric fields of a measurement, in the order of src/simulation/world/measurement.hpp.

@@ -6,7 +6,7 @@ import { WasmInstance } from "./wasm.js";
 
 const VERIFICATION_TIMEOUT_MS = 5000;
 const VERIFICATION_POLL_INTERVAL_MS = 30;
-const RUNNING_STATES: ArenaDetails["state"][] = ["starting", "live", "overloaded"];
+const RUNNING_STATES: ArenaDetails["state"][] = ["waiting", "starting", "live", "overloaded"];
 
 export interface ReplayOptions {
   /**

@@ -20,7 +20,8 @@ constexpr Duration kVerificationTimeout = 5s;
 /// True also while full disks hold the arena's ticks, since they hold the newest hashes too.
 bool is_running_arena(const Json& description) {
   const std::string state = description.value("state", "");
-  return state == "live" || state == "starting" || state == "overloaded" || state == "paused";
+  return state == "live" || state == "starting" || state == "overloaded" || state == "waiting" ||
+         state == "paused";
 }
 
 Result<pb::ExperimentHeader> read_experiment_file(const std::string& path,

@@ -127,6 +127,9 @@ void print_problems(const Problems& problems) {
 
 std::string describe_arena_state(const Json& arena) {
   const Json& state = arena.at("state");
+  if (state == "waiting") {
+    return "ticks are held until the cluster has capacity";
+  }
   if (state == "starting") {
     return "ticks are held until two replicas run";
   }

@@ -45,6 +45,7 @@ void write_leader_metrics(const pb::NodeReport& report, MetricWriter& writer) {
   };
   add_sum(make_series("starting"), &Load::starting_arena_count);
   add_sum(make_series("overloaded"), &Load::overloaded_arena_count);
+  add_sum(make_series("waiting"), &Load::waiting_arena_count);
   add_sum(make_series("suspended"), &Load::suspended_arena_count);
   add_sum(make_series("under_replicated"), &Load::under_replicated_arena_count);
 }

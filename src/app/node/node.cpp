@@ -64,7 +64,8 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
   if (config.role == NodeRole::kSimulator) {
     simulator_ = std::make_unique<Simulator>(
         environment_, network_, cluster_,
-        SimulatorOptions{.enable_fault_injection = config.enable_fault_injection});
+        SimulatorOptions{.enable_fault_injection = config.enable_fault_injection,
+                         .thread_count = config.thread_count});
     return {};
   }
   auto authority =

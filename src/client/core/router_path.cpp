@@ -101,7 +101,9 @@ Instant RouterPath::handle_timers(Instant now) {
 }
 
 Instant RouterPath::get_input_expected_since() const {
-  if (is_active()) {
+  const bool awaits_admission =
+      stream_.state == protocol::StreamState::kOverloaded && stream_.tick == Tick{};
+  if (is_active() && !awaits_admission) {
     return stream_.activated_at;
   }
   // A lone probe is retransmitted only after a timeout, and nothing waits for a standby.

@@ -22,6 +22,8 @@ constexpr uint32_t kProgressDoublingsMax = 4;
 constexpr Duration kSlowLinkPeriod = 40s;
 /// Twice the interval of a router's periodic snapshots.
 constexpr Duration kSlowLinkUpdateTimeout = 4s;
+/// An overloaded arena without a tick for this long is waiting.
+constexpr Duration kWaitingDelay = 3s;
 /// A join follows after one to two times this long without progress, and then half as often.
 constexpr Duration kRejoinDelay = 5s;
 
@@ -41,6 +43,8 @@ std::string_view get_status_name(ViewStatus status) {
       return "paused";
     case ViewStatus::kOverloaded:
       return "overloaded";
+    case ViewStatus::kWaiting:
+      return "waiting";
     case ViewStatus::kSuspended:
       return "suspended";
     case ViewStatus::kFailed:
@@ -71,6 +75,9 @@ Instant ViewSession::poll(Instant now) {
       deadline = std::min(deadline, get_secondary().poll(now));
     }
     deadline = std::min(deadline, get_primary().poll(now));
+  }
+  if (reported_status_ == ViewStatus::kOverloaded) {
+    return std::min(deadline, overloaded_until_);
   }
   return std::min(deadline, reported_status_ == ViewStatus::kLive ? get_live_until() : kNever);
 }
@@ -153,7 +160,7 @@ ViewStatus ViewSession::get_status(Instant now) const {
     case protocol::StreamState::kPaused:
       return ViewStatus::kPaused;
     case protocol::StreamState::kOverloaded:
-      return ViewStatus::kOverloaded;
+      return now < overloaded_until_ ? ViewStatus::kOverloaded : ViewStatus::kWaiting;
     case protocol::StreamState::kSuspended:
       return ViewStatus::kSuspended;
     case protocol::StreamState::kStale:
@@ -165,7 +172,7 @@ ViewStatus ViewSession::get_status(Instant now) const {
 void ViewSession::report_stalled_path(Instant now, PathIndex path) {
   stalled_at_ = now;
   if (progress_deadline_ == kNever && now >= link_slow_until_ &&
-      reported_status_ != ViewStatus::kPaused) {
+      reported_status_ != ViewStatus::kPaused && reported_status_ != ViewStatus::kWaiting) {
     record_coverage("client.commands_without_progress");
     paths_.at(path).reconnect(now);
   }
@@ -348,6 +355,7 @@ Result<void> ViewSession::handle_update(Instant now, RouterPath& path, ViewUpdat
     return {};
   }
   path.record_update(now, header->tick, router_closed_at);
+  overloaded_until_ = now + kWaitingDelay;
   link_slow_until_ = std::min(slow_snapshot_at_ + kSlowLinkPeriod, now + kSlowLinkUpdateTimeout);
   if (has_standby_) {
     compare_paths(now, path);

@@ -23,6 +23,9 @@ enum class ViewStatus : uint8_t {
   kSuspended,
   /// See Session::get_failure().
   kFailed,
+  /// The arena is overloaded and has had no tick for 3 s, or none yet, as while it awaits
+  /// admission.
+  kWaiting,
 };
 
 /// Returns the snake_case name of `status`.
@@ -196,6 +199,8 @@ class ViewSession final : public CommandTransport, private PathOwner {
   std::optional<protocol::RoverState> reading_;
   /// The time at which a view that is not live moves to another router.
   Instant progress_deadline_ = kNever;
+  /// From this time on, an overloaded arena counts as waiting.
+  Instant overloaded_until_ = Instant::min();
   /// When the router last blamed this viewer's link for the delay.
   Instant slow_snapshot_at_ = Instant::min();
   /// Until this time the link counts as the cause, so another router would not help.

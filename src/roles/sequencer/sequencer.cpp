@@ -10,6 +10,7 @@
 #include "base/assert.hpp"
 #include "base/prefetch.hpp"
 #include "roles/sequencer/fetch_service.hpp"
+#include "roles/sequencer/leadership/capacity_tracker.hpp"
 #include "roles/sequencer/log_supervisor.hpp"
 #include "roles/sequencer/partition.hpp"
 #include "roles/sequencer/state/lost_blobs.hpp"
@@ -102,6 +103,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
   void on_map_changed() override {
     node_.simulators.update(node_.environment.get_time());
+    capacity_.update_queue(node_.admissions, node_.environment.get_time());
     visit_leaders([](PartitionLeader& leader) {
       leader.synchronize_simulators();
       leader.get_index_builder().advance();
@@ -109,6 +111,10 @@ class Sequencer::Implementation final : private StateMachineProvider,
   }
 
   void add_load(pb::NodeReport& report) override {
+    pb::SimulatorLoad own_load;
+    *own_load.mutable_node_load() = report.load();
+    capacity_.record_load(node_.network.get_node_id(), own_load, node_.environment.get_time());
+    capacity_.update_queue(node_.admissions, node_.environment.get_time());
     visit_leaders([&](PartitionLeader& leader) {
       pb::PartitionLoad& load = *report.add_partition_loads();
       load = leader.measure_load(node_.environment.get_time());
@@ -238,6 +244,8 @@ class Sequencer::Implementation final : private StateMachineProvider,
           arena->handle_hash_report(node_id, report);
         }
       }
+    } else if (simulator_message_.has_load()) {
+      capacity_.record_load(node_id, simulator_message_.load(), node_.environment.get_time());
     } else if (simulator_message_.has_fetch_request()) {
       handle_fetch_request(node_id, simulator_message_.fetch_request());
     } else if (LiveArena* arena = find_live_arena(get_arena_id(simulator_message_))) {
@@ -341,6 +349,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
   NodeContext node_;
   ClusterClient& cluster_;
+  CapacityTracker capacity_{cluster_};
   BlobStore blob_store_;
   BlobRepairer blob_repairer_;
   LogSupervisor log_supervisor_{node_.environment, cluster_, node_.log_host};

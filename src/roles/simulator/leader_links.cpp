@@ -1,5 +1,7 @@
 #include "roles/simulator/leader_links.hpp"
 
+#include <set>
+
 namespace tickarena {
 namespace {
 
@@ -34,6 +36,20 @@ std::optional<NodeId> LeaderLinks::find_leader(ArenaId arena_id) const {
 void LeaderLinks::send_message(ArenaId arena_id, const pb::SimulatorMessage& message, Lane lane) {
   if (const std::optional<NodeId> node_id = find_leader(arena_id)) {
     network_.send(*node_id, Channel::kReplica, message, lane);
+  }
+}
+
+void LeaderLinks::send_load(const pb::SimulatorLoad& load) {
+  pb::SimulatorMessage message;
+  *message.mutable_load() = load;
+  std::set<NodeId> node_ids;
+  for (const auto& [partition_id, leader] : leaders_) {
+    if (leader.node_id) {
+      node_ids.insert(*leader.node_id);
+    }
+  }
+  for (const NodeId node_id : node_ids) {
+    network_.send(node_id, Channel::kReplica, message);
   }
 }
 

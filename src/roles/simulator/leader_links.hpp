@@ -25,6 +25,8 @@ class LeaderLinks {
   [[nodiscard]] std::optional<NodeId> find_leader(ArenaId arena_id) const;
 
   void send_message(ArenaId arena_id, const pb::SimulatorMessage& message, Lane lane = Lane::kLive);
+  /// Sends `load` to every leader.
+  void send_load(const pb::SimulatorLoad& load);
   void send_divergence_report(const ReplicaKey& key, Tick tick, const std::string& description);
   /// Returns once the notice is written, so that it survives a crash of this process.
   void send_isolated_run_notice(const ReplicaKey& key, bool is_finished);

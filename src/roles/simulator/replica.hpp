@@ -72,6 +72,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] ReplicaId get_replica_id() const { return key_.replica_id; }
   [[nodiscard]] bool is_live() const { return is_live_ && !is_stopped_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  [[nodiscard]] Tick get_committed_tick() const { return queue_.get_committed_tick(); }
   [[nodiscard]] Duration get_tick_cost() const { return tick_cost_; }
   FramePublisher& get_publisher() { return publisher_; }
 

@@ -10,6 +10,7 @@
 #include "base/coverage.hpp"
 #include "base/metrics.hpp"
 #include "cluster/simulator_load.hpp"
+#include "roles/simulator/load_reporter.hpp"
 #include "roles/simulator/replica.hpp"
 
 namespace tickarena {
@@ -81,9 +82,20 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
   }
 
   void add_load(pb::NodeReport& report) override {
+    const Instant now = environment_.get_time();
+    pb::SimulatorLoad load;
     report.mutable_load()->set_replica_count(static_cast<uint32_t>(replicas_.size()));
     for (const auto& [arena_id, replica] : replicas_) {
       add_replica_load(*report.mutable_load(), replica->get_tick_cost());
+      load_reporter_.add_usage(
+          arena_id, {replica->get_tick_cost(), replica->get_committed_tick(), replica->is_live()},
+          now, load);
+    }
+    *load.mutable_node_load() = report.load();
+    load.set_thread_count(options_.thread_count);
+    load_reporter_.add_congestion(environment_.get_metrics().tick_published, now, load);
+    if (!replicas_.empty()) {
+      services_.leaders.send_load(load);
     }
   }
 
@@ -217,6 +229,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
     }
     release_replica(arena_id);
     replicas_[arena_id] = Replica::create(services_, key, assignment);
+    load_reporter_.add_replica(assignment, environment_.get_time());
     partition_arena_ids_[get_partition_id(arena_id)].insert(arena_id);
   }
 
@@ -224,6 +237,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
     if (const auto entry = replicas_.find(arena_id); entry != replicas_.end()) {
       entry->second->stop(fence_tick);
       replicas_.erase(entry);
+      load_reporter_.remove_replica(arena_id);
       partition_arena_ids_[get_partition_id(arena_id)].erase(arena_id);
     }
   }
@@ -270,6 +284,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
   PeerNetwork& network_;
   SimulatorOptions options_;
   ReplicaServices services_;
+  LoadReporter load_reporter_;
   boost::unordered_flat_map<ArenaId, std::shared_ptr<Replica>, std::hash<ArenaId>> replicas_;
   /// Of the ticks of the batch that is being handled; null for an unknown arena.
   std::vector<Replica*> batch_replicas_;

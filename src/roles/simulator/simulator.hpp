@@ -11,6 +11,8 @@ namespace tickarena {
 struct SimulatorOptions {
   /// Without it, inject_fault() does nothing.
   bool enable_fault_injection = false;
+  /// NodeConfig::thread_count.
+  uint32_t thread_count = 0;
 };
 
 enum class ReplicaFault : uint8_t {

@@ -11,6 +11,7 @@
 #include "base/text.hpp"
 #include "history/experiment/experiment_file.hpp"
 #include "net/base64.hpp"
+#include "roles/gateway/api/scene_cost.hpp"
 #include "simulation/formats/command.hpp"
 #include "simulation/physics/engine.hpp"
 #include "simulation/scene/scene_document.hpp"
@@ -356,6 +357,7 @@ Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
   request.set_idempotency_key(*key);
   request.set_scene(std::move(*scene));
   request.set_engine_version(world::read_engine_version(request.scene()));
+  *request.mutable_scene_cost() = estimate_scene_cost(request.scene());
   return request;
 }
 

@@ -18,7 +18,8 @@ class ArenaCreator {
 
   /// Fails with kOverloaded if the cluster lacks the memory for a new arena.
   [[nodiscard]] Result<void> check_capacity() const {
-    return check_memory_capacity(cluster_.get_map());
+    return cluster_.find_leader(kControllerPartitionId) ? check_memory_capacity(cluster_.get_map())
+                                                        : Result<void>();
   }
   /// Responds with the new arena, with that of the same idempotency key, or with an error.
   void submit_creation(const CallPointer& call, pb::CreateArenaRequest request);

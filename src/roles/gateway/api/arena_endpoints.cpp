@@ -57,7 +57,10 @@ HttpResponse make_page_response(const pb::ListArenasRequest& list, const pb::Are
 }  // namespace
 
 Result<void> ArenaEndpoints::create_arena(const CallPointer& call) {
-  TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
+  // Only the controller renews the loads in the map.
+  if (cluster_.find_leader(kControllerPartitionId)) {
+    TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
+  }
   if (creation_count_ >= kCreationCountMax) {
     return make_error(ErrorCode::kOverloaded, "the gateway is creating its maximum of {} arenas",
                       kCreationCountMax);

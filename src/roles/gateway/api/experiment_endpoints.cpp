@@ -5,6 +5,7 @@
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/api/arena_endpoints.hpp"
+#include "roles/gateway/api/scene_cost.hpp"
 #include "simulation/replay/logged_ticks.hpp"
 #include "simulation/world/world.hpp"
 
@@ -364,12 +365,21 @@ void ExperimentEndpoints::create_fork(const CallPointer& call, const api::ForkRe
           creation.set_idempotency_key(request.idempotency_key);
           creation.set_scene(std::move(scene));
           creation.set_engine_version(world::read_engine_version(creation.scene()));
-          creator_.submit_creation(call, std::move(creation));
+          estimate_and_submit_fork(call, std::move(creation));
         });
         if (!result) {
           call->respond(tl::unexpected(result.error()));
         }
       });
+}
+
+void ExperimentEndpoints::estimate_and_submit_fork(const CallPointer& call,
+                                                   pb::CreateArenaRequest request) {
+  const auto creation = std::make_shared<pb::CreateArenaRequest>(std::move(request));
+  environment_.run_task(
+      TaskQueue::kBackground, environment_.get_time(),
+      [creation] { *creation->mutable_scene_cost() = estimate_scene_cost(creation->scene()); },
+      [this, call, creation] { creator_.submit_creation(call, std::move(*creation)); });
 }
 
 void ExperimentEndpoints::find_range(const CallPointer& call,

@@ -43,6 +43,7 @@ class ExperimentEndpoints {
   void check_repeated_fork(const CallPointer& call, const Task& on_new);
   void submit_fork(const CallPointer& call, const pb::ExperimentHeader& header);
   void create_fork(const CallPointer& call, const api::ForkRequest& request);
+  void estimate_and_submit_fork(const CallPointer& call, pb::CreateArenaRequest request);
   /// Responds with the error, or calls `on_found`, after reading the experiment that the path
   /// names.
   void find_experiment(const CallPointer& call,

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/sequencer_load.hpp"
-#include "cluster/simulator_load.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 
@@ -22,10 +20,6 @@ Result<void> JoinEndpoint::join_arena(const CallPointer& call) {
     return make_error(ErrorCode::kConflict,
                       "arena_id={} is an imported experiment, which never ticks; replay or fork it",
                       call->arena_id);
-  }
-  if (call->arena.replicas().empty() && call->arena.state() != pb::ARENA_STATE_SUSPENDED) {
-    TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
-    TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, get_partition_id(call->arena_id)));
   }
   const Result<std::string> name = api::parse_join_request(call->request.body);
   TICKARENA_RETURN_IF_ERROR(name);

@@ -49,6 +49,9 @@ Result<void> fill_creation(pb::CreateArenaRequest& request, const SequencerOptio
   properties.set_created_at_unix_s(request.created_at_unix_s());
   properties.set_segment_tick_count(options.segment_tick_count);
   properties.set_segment_bytes(options.segment_bytes);
+  if (request.has_scene_cost()) {
+    *properties.mutable_scene_cost() = request.scene_cost();
+  }
   creation.set_scene(std::move(*request.mutable_scene()));
   return {};
 }

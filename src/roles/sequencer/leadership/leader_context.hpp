@@ -11,6 +11,7 @@
 #include "net/peer_network.hpp"
 #include "proto/partition.pb.h"
 #include "proto/watch.pb.h"
+#include "roles/sequencer/leadership/admission_queue.hpp"
 #include "roles/sequencer/leadership/connection_table.hpp"
 #include "roles/sequencer/leadership/outbox.hpp"
 #include "roles/sequencer/leadership/router_outage_tracker.hpp"
@@ -32,6 +33,7 @@ struct NodeContext {
   ConnectionTable connections{network};
   Outbox<pb::WatchUpdate> watch_updates{network, Channel::kWatch};
   RouterOutageTracker router_outages;
+  AdmissionQueue admissions;
   ArenaRequester requester{environment, network, cluster};
   DirectoryClient directory{cluster, requester};
   /// No partition that this node leads closes a tick earlier.

@@ -9,6 +9,7 @@
 #include "history/records/access_records.hpp"
 #include "history/records/history_chunk.hpp"
 #include "net/peer_wire.hpp"
+#include "roles/sequencer/leadership/expected_cost.hpp"
 #include "roles/sequencer/state/lost_blobs.hpp"
 #include "simulation/formats/engine_version.hpp"
 
@@ -29,6 +30,14 @@ constexpr uint64_t kFinalCheckpointTickCountMax = 10 * kTicksPerSecond;
 /// kOverloadScore until the score is 0 again, so that a brief stall does not change its state.
 constexpr int kHeldTickScore = 10;
 constexpr int kOverloadScore = 40;
+
+/// The mean cost of a run covers about this many hash reports.
+constexpr int kMeanCostReportCount = 512;
+
+constexpr Duration kWaitingNoticeDelay = 500ms;
+/// After this wait for admission, commands are refused at once. Late outcomes make clients
+/// reconnect.
+constexpr Duration kWaitingRefusalDelay = 2s;
 
 /// The delay of a suspended arena's next trial doubles with each suspension, up to the maximum.
 constexpr Duration kTrialDelayMin = 4s;
@@ -104,7 +113,9 @@ void LiveArena::add_update(pb::SequencerEntry& entry, Instant now) {
     }
   }
   if (was_held) {
-    sessions_.expire_commands(now);
+    const bool is_long_wait =
+        admission_.is_waiting() && now - admission_.get_waiting_since() >= kWaitingRefusalDelay;
+    sessions_.expire_commands(is_long_wait ? kNever : now);
   }
   update_overload(was_held);
   if (get_state() != published_state_) {
@@ -120,7 +131,12 @@ void LiveArena::supervise(Instant now) {
       (!arena_.is_awake() && !check_can_wake(context_.state, context_.blobs, arena_id))) {
     return;
   }
-  if (is_waiting_for_capacity()) {
+  // A suspended arena was admitted when it woke.
+  if (!arena_.is_awake() && !arena_.is_suspended()) {
+    context_.node.admissions.request_admission(admission_, get_expected_tick_cost(arena_),
+                                               get_expected_memory_kib(arena_), now);
+  }
+  if (!arena_.is_awake() && admission_.is_waiting()) {
     record_coverage("sequencer.wake_refused");
   } else if (const std::optional<std::string> reason =
                  supervisor_.get_fault_attribution().find_suspension_reason(
@@ -134,9 +150,11 @@ void LiveArena::supervise(Instant now) {
     pending_change_ = PendingChange::kStop;
   } else if (is_ready_to_hibernate() && get_verified_tick(arena_) == closed_tick_) {
     record_coverage("sequencer.hibernation");
-    context_.add_record(arena_id).mutable_hibernation();
+    context_.add_record(arena_id).mutable_hibernation()->set_tick_cost_us(
+        static_cast<uint32_t>(mean_tick_cost_ / 1us));
     pending_change_ = PendingChange::kStop;
-  } else if (std::optional<pb::ReplicaChange> change = supervisor_.plan_change(tick_cost_, now)) {
+  } else if (std::optional<pb::ReplicaChange> change = supervisor_.plan_change(
+                 arena_.is_awake() ? tick_cost_ : get_expected_tick_cost(arena_), now)) {
     *context_.add_record(arena_id).mutable_replica_change() = std::move(*change);
     pending_change_ = PendingChange::kReplicas;
   }
@@ -150,8 +168,9 @@ bool LiveArena::is_trial_due(Instant now) const {
 }
 
 bool LiveArena::is_waiting_for_capacity() const {
-  // A suspended arena was admitted when it woke.
-  return !arena_.is_awake() && !arena_.is_suspended() && !context_.node.simulators.has_capacity();
+  return admission_.is_waiting() &&
+         context_.node.environment.get_time() - admission_.get_waiting_since() >=
+             kWaitingNoticeDelay;
 }
 
 bool LiveArena::is_unused() const {
@@ -165,7 +184,7 @@ bool LiveArena::is_ready_to_hibernate() const {
 }
 
 bool LiveArena::is_held(Instant now) const {
-  return !arena_.is_awake() ||
+  return !arena_.is_awake() || admission_.is_waiting() ||
          get_committed_tick(arena_).value >=
              verifier_.get_verified_tick().value + kUnverifiedTickCountMax ||
          router_backlogs_.should_hold_tick(watcher_ids_, closed_tick_, now);
@@ -211,6 +230,7 @@ void LiveArena::on_replicas_changed() {
     // The replicated sessions are gone, including any that opened while the record was in flight.
     sessions_.close_all(
         {ErrorCode::kUnavailable, fmt::format("arena_id={} stopped ticking", arena_.arena_id())});
+    admission_.release();
     has_started_ = false;
     is_idle_ = false;
     hibernation_tick_ = {};
@@ -237,6 +257,11 @@ void LiveArena::handle_hash_report(NodeId node_id, const pb::HashReport& report)
     }
     is_idle_ = report.is_idle();
     tick_cost_ = report.tick_cost_us() * 1us;
+    admission_.set_tick_cost(tick_cost_);
+    if (!sessions_.is_unused()) {
+      cost_report_count_ = std::min(cost_report_count_ + 1, kMeanCostReportCount);
+      mean_tick_cost_ += (tick_cost_ - mean_tick_cost_) / cost_report_count_;
+    }
   }
 }
 
@@ -324,8 +349,11 @@ pb::ArenaState LiveArena::get_state() const {
   if (context_.lacks_majority_with_space) {
     return pb::ARENA_STATE_PAUSED;
   }
+  if (is_waiting_for_capacity()) {
+    return pb::ARENA_STATE_WAITING;
+  }
   if (!has_started_) {
-    return is_waiting_for_capacity() ? pb::ARENA_STATE_OVERLOADED : pb::ARENA_STATE_STARTING;
+    return pb::ARENA_STATE_STARTING;
   }
   return is_overloaded_ ? pb::ARENA_STATE_OVERLOADED : pb::ARENA_STATE_LIVE;
 }
@@ -335,6 +363,8 @@ void LiveArena::add_load(pb::PartitionLoad& load) const {
     load.set_starting_arena_count(load.starting_arena_count() + 1);
   } else if (state == pb::ARENA_STATE_OVERLOADED) {
     load.set_overloaded_arena_count(load.overloaded_arena_count() + 1);
+  } else if (state == pb::ARENA_STATE_WAITING) {
+    load.set_waiting_arena_count(load.waiting_arena_count() + 1);
   }
   if (supervisor_.get_monitor().is_under_replicated()) {
     load.set_under_replicated_arena_count(load.under_replicated_arena_count() + 1);
@@ -355,7 +385,7 @@ void LiveArena::publish_status() {
 void LiveArena::send_status(NodeId router_id, pb::ArenaState state) {
   pb::WatchedArena& status = *context_.node.watch_updates.get_message(router_id).add_arenas();
   status.set_arena_id(arena_.arena_id());
-  status.set_state(state);
+  status.set_state(state == pb::ARENA_STATE_WAITING ? pb::ARENA_STATE_OVERLOADED : state);
   status.set_log_generation(context_.get_generation().value);
   status.set_replica_set_version(arena_.replica_set_version());
   status.set_committed_tick(get_committed_tick(arena_).value);

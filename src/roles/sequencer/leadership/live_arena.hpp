@@ -68,6 +68,7 @@ class LiveArena {
 
   void supervise(Instant now);
   [[nodiscard]] bool is_trial_due(Instant now) const;
+  /// Returns true once a wait for admission is long enough to tell the clients.
   [[nodiscard]] bool is_waiting_for_capacity() const;
   [[nodiscard]] bool is_unused() const;
   [[nodiscard]] bool is_ready_to_hibernate() const;
@@ -85,6 +86,7 @@ class LiveArena {
   ArenaSessions sessions_;
   std::vector<NodeId> watcher_ids_;
   RouterBacklogs router_backlogs_;
+  AdmissionTicket admission_;
 
   /// The newest proposed tick.
   Tick closed_tick_;
@@ -103,6 +105,9 @@ class LiveArena {
   /// From the newest hash report.
   bool is_idle_ = false;
   Duration tick_cost_{};
+  /// While the arena has sessions.
+  Duration mean_tick_cost_{};
+  int cost_report_count_ = 0;
   /// While the arena is unused: the tick from which it hibernates. Otherwise 0.
   Tick hibernation_tick_;
 };

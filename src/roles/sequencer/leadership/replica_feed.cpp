@@ -4,6 +4,7 @@
 
 #include "base/wire_fields.hpp"
 #include "history/records/history_chunk.hpp"
+#include "roles/sequencer/leadership/expected_cost.hpp"
 
 namespace tickarena {
 namespace {
@@ -71,6 +72,8 @@ void ReplicaFeed::add_assignment(const pb::ArenaRecord& arena, const pb::Replica
   assignment.set_replica_id(replica.replica_id());
   assignment.set_committed_tick(get_committed_tick(arena).value);
   assignment.set_verified_tick(get_verified_tick(arena).value);
+  assignment.set_expected_tick_cost_us(static_cast<uint32_t>(get_expected_tick_cost(arena) / 1us));
+  assignment.set_expected_memory_kib(get_expected_memory_kib(arena));
   assignment.set_is_suspect(get_verified_tick(arena).value < arena.suspect_tick());
 }
 

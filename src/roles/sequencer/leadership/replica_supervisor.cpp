@@ -145,7 +145,7 @@ void ReplicaSupervisor::handle_replica(const MonitoredReplica& replica, ReplicaS
     case ReplicaHealth::kLagging:
     case ReplicaHealth::kDisconnected:
       // The replica may recover, which is cheaper than a rebuild on the same simulator.
-      if (plan.may_replace_lost &&
+      if (plan.may_replace_lost && !should_defer_rebuild(replica, plan) &&
           add_replica(plan, verifier_.is_tied() || monitor_.is_quorum_disconnected(), now)) {
         record_coverage(health == ReplicaHealth::kLagging ? "sequencer.replica_lagging"
                                                           : "sequencer.replica_disconnected");
@@ -176,6 +176,20 @@ void ReplicaSupervisor::handle_replica(const MonitoredReplica& replica, ReplicaS
       fence_replica(replica, /*is_tie=*/false, plan, now);
       break;
   }
+}
+
+bool ReplicaSupervisor::should_defer_rebuild(const MonitoredReplica& replica,
+                                             const ReplicaSetPlan& plan) const {
+  const auto is_agreeing = [&](const MonitoredReplica& other) {
+    return !other.predecessor_id && other.health == ReplicaHealth::kHealthy &&
+           monitor_.is_current(other);
+  };
+  return plan.learner == nullptr && !verifier_.is_tied() &&
+         std::ranges::count_if(monitor_.get_replicas(), is_agreeing) >= kReplicaQuorumSize &&
+         !node_.simulators.has_room_for_rebuild({.arena_id = {arena_.arena_id()},
+                                                 .tick_cost = plan.tick_cost,
+                                                 .occupied_node_ids = plan.node_ids},
+                                                replica.node_id);
 }
 
 void ReplicaSupervisor::fence_replica(const MonitoredReplica& replica, bool is_tie,

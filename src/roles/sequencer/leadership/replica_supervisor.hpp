@@ -31,6 +31,9 @@ class ReplicaSupervisor {
   void plan_trial(ReplicaSetPlan& plan, Instant now);
   void handle_learner(const MonitoredReplica& learner, ReplicaSetPlan& plan, Instant now);
   void handle_replica(const MonitoredReplica& replica, ReplicaSetPlan& plan, Instant now);
+  /// Returns true if `replica` is a third one whose rebuild would overload its new simulator.
+  [[nodiscard]] bool should_defer_rebuild(const MonitoredReplica& replica,
+                                          const ReplicaSetPlan& plan) const;
   void fence_replica(const MonitoredReplica& replica, bool is_tie, ReplicaSetPlan& plan,
                      Instant now);
   /// Promotes the learner if there is one, and otherwise places a new replica.

@@ -9,7 +9,6 @@
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "cluster/cluster_health.hpp"
-#include "cluster/sequencer_load.hpp"
 #include "cluster/simulator_load.hpp"
 #include "roles/sequencer/leadership/replica_monitor.hpp"
 
@@ -61,6 +60,9 @@ void SimulatorDirectory::update(Instant now) {
       Simulator& simulator = simulators[node_id] = simulators_[node_id];
       simulator.node_id = node_id;
       simulator.zone = node.description().zone();
+      if (node.load().cpu_set_id() != 0) {
+        simulator.cpu_set_id = node.load().cpu_set_id();
+      }
       simulator.core_count = std::max(node.load().core_count(), 1U);
       simulator.used_core_count = node.load().replica_core_count();
       simulator.mean_used_core_count +=
@@ -72,9 +74,6 @@ void SimulatorDirectory::update(Instant now) {
     }
   }
   simulators_ = std::move(simulators);
-  const pb::NodeEntry* sequencer = cluster_.find_node(network_.get_node_id());
-  has_capacity_ = check_simulator_capacity(cluster_.get_map()) &&
-                  (sequencer == nullptr || check_sequencer_capacity(*sequencer));
   update_reachability(now);
 }
 
@@ -145,6 +144,22 @@ bool SimulatorDirectory::shares_zone(const Simulator& simulator,
 bool SimulatorDirectory::is_available(const Simulator& simulator, const Request& request) const {
   return std::ranges::count(request.occupied_node_ids, simulator.node_id) == 0 &&
          network_.is_responsive(simulator.node_id);
+}
+
+bool SimulatorDirectory::has_room_for_rebuild(const Request& request, NodeId lost_id) const {
+  const auto lost = simulators_.find(lost_id);
+  const uint64_t cpu_set_id = lost == simulators_.end() ? 0 : lost->second.cpu_set_id;
+  // Without the controller, no map would show that room has become free.
+  return !cluster_.find_leader(kControllerPartitionId) ||
+         std::ranges::any_of(simulators_, [&](const auto& entry) {
+           const Simulator& simulator = entry.second;
+           return is_available(simulator, request) &&
+                  ((cpu_set_id != 0 && simulator.cpu_set_id == cpu_set_id) ||
+                   simulator.used_core_count + simulator.unreported_core_count +
+                           std::min(get_replica_core_count(request.tick_cost),
+                                    kSimulatorUtilizationMax * simulator.core_count / 2) <=
+                       kSimulatorUtilizationMax * simulator.core_count);
+         });
 }
 
 bool SimulatorDirectory::is_excluded(const Simulator& simulator, Instant now) const {

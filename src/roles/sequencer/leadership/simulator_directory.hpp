@@ -38,8 +38,9 @@ class SimulatorDirectory {
   /// Reads the cluster's current map.
   void update(Instant now);
   [[nodiscard]] std::vector<NodeId> get_node_ids() const;
-  /// Returns false while further arenas must not wake.
-  [[nodiscard]] bool has_capacity() const { return has_capacity_; }
+  /// Returns true if a simulator that satisfies `request` has room for the replica that `lost_id`
+  /// hosted, or shares that node's cores.
+  [[nodiscard]] bool has_room_for_rebuild(const Request& request, NodeId lost_id) const;
   [[nodiscard]] bool is_draining(NodeId node_id) const { return cluster_.is_draining(node_id); }
   /// Returns true if the maps show that no router reaches `node_id`, while routers reach two other
   /// simulators. An arena with two replicas on such nodes delivers no frames.
@@ -63,6 +64,8 @@ class SimulatorDirectory {
   struct Simulator {
     NodeId node_id;
     std::string zone;
+    /// The last reported value.
+    uint64_t cpu_set_id = 0;
     double core_count = 1;
     /// The replicas' cores as last reported, and their moving average.
     double used_core_count = 0;
@@ -96,7 +99,6 @@ class SimulatorDirectory {
   /// The routers whose reports determine `unreachable_ids_`.
   std::vector<NodeId> router_ids_;
   std::set<NodeId> unreachable_ids_;
-  bool has_capacity_ = true;
   MoveSlot move_slots_ = std::make_shared<bool>();
 };
 

@@ -182,6 +182,9 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
         apply_update(*arena, update, {}, nullptr);
       }
       stop_arena(*arena);
+      if (record.hibernation().tick_cost_us() != 0) {
+        arena->set_last_tick_cost_us(record.hibernation().tick_cost_us());
+      }
       arena->set_is_suspended(record.has_suspension());
       arena->set_suspension_reason(record.suspension().reason());
       arena->set_suspension_count(record.suspension().suspension_count());

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "classroom_cluster.hpp"
@@ -130,12 +129,10 @@ TEST_F(ControllerOutage, OwnerWhoseHomeIsDownTooCanRetryUntilItReturns) {
   EXPECT_TRUE(try_create_arena(owner));
 }
 
-/// A known issue: admission uses the loads in the controller's last map.
 TEST_F(ControllerOutage, ArenaIsCreatedIfTheLoadEndsDuringIt) {
   stop_controller();
   end_load();
-  const bool is_created = try_create_arena(list_served_owners().at(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_created), "is_created");
+  EXPECT_TRUE(try_create_arena(list_served_owners().at(0)));
 }
 
 }  // namespace

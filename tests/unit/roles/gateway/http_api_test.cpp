@@ -27,7 +27,7 @@ class HttpApiTest : public GatewayFixture {
   std::string owner_token = sign_token(Role::kTeacher, {}, "ada");
 };
 
-TEST_F(HttpApiTest, SaturatedSimulatorsOrSequencersRefuseNewArenasButNotAwakeOnes) {
+TEST_F(HttpApiTest, SaturatedSimulatorsOrSequencersRefuseNewArenasButNotJoins) {
   pb::NodeLoad simulator_load;
   simulator_load.set_core_count(4);
   simulator_load.set_replica_core_count(3.5);
@@ -43,12 +43,12 @@ TEST_F(HttpApiTest, SaturatedSimulatorsOrSequencersRefuseNewArenasButNotAwakeOne
   for (const auto& [load, cause] : {std::pair(simulator_load, "7.0 of 8 simulator cores"),
                                     std::pair(sequencer_load, "uses 70% of a core")}) {
     publish_load(load);
-    for (const ApiResponse& response : {call_api(admin_token, "POST", "/v1/arenas", kCreateBody),
-                                        call_api(admin_token, "POST", "/v1/arenas/10001/join")}) {
-      EXPECT_EQ(response.status, 503);
-      EXPECT_EQ(response.get_error_code(), "overloaded");
-      EXPECT_THAT(response.raw.body, HasSubstr(cause));
-    }
+    const ApiResponse response = call_api(admin_token, "POST", "/v1/arenas", kCreateBody);
+    EXPECT_EQ(response.status, 503);
+    EXPECT_EQ(response.get_error_code(), "overloaded");
+    EXPECT_THAT(response.raw.body, HasSubstr(cause));
+    // A hibernated arena waits in its leader's admission queue.
+    EXPECT_EQ(call_api(admin_token, "POST", "/v1/arenas/10001/join").status, 200);
     EXPECT_EQ(call_api(admin_token, "POST", "/v1/arenas/10002/join").status, 200);
   }
   publish_load({});

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <limits>
+#include <span>
+
+#include "base/time.hpp"
+#include "proto/replica.pb.h"
+
+namespace tickarena {
+
+/// A node of the cluster map with its newest known load.
+struct LoadedNode {
+  const pb::NodeEntry* entry = nullptr;
+  const pb::NodeLoad* load = nullptr;
+  const pb::SimulatorLoad* simulator_load = &pb::SimulatorLoad::default_instance();
+};
+
+/// A resource of the simulators.
+struct Budget {
+  double reserved = 0;
+  double limit = 0;
+
+  [[nodiscard]] double get_headroom() const { return limit - reserved; }
+};
+
+/// What the simulators can take in addition to their replicas.
+struct Capacity {
+  Budget cores;
+  /// The threads that step hot replicas. Those replicas count in `cores` too.
+  Budget hot_cores;
+  /// Unlimited unless every simulator has a memory limit.
+  Budget memory_mib{.limit = std::numeric_limits<double>::infinity()};
+  /// True while memory or the sequencer's own thread admits no arena.
+  bool is_closed = false;
+  /// For how long most simulators' ticks have been queueing. 0 while the cluster uses less than
+  /// half of its limit, since fewer arenas would not end that delay.
+  Duration congestion_duration{};
+  /// Of the oldest replica.
+  Duration replica_age_max{};
+};
+
+/// Counts shared cores once, and leaves room for two replicas of every arena after the loss of any
+/// zone. See journal/admission.md.
+[[nodiscard]] Capacity compute_capacity(std::span<const LoadedNode> nodes);
+
+}  // namespace tickarena

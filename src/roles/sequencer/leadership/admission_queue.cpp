@@ -1,0 +1,154 @@
+#include "roles/sequencer/leadership/admission_queue.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "cluster/simulator_load.hpp"
+
+namespace tickarena {
+namespace {
+
+/// Covers a wake's commit, the simulators' report interval and the next set_capacity().
+constexpr Duration kLoadReportDelay = 400ms;
+/// Without a replica of this age, the cluster is in a cold start and has no class to protect.
+constexpr Duration kEstablishedAge = 8s;
+constexpr Duration kClosingCongestionDuration = 400ms;
+/// Exceeds the congestion after a failover.
+constexpr Duration kSheddingCongestionDuration = 1200ms;
+/// Each step holds a quarter of the revocable arenas, and then waits for its effect.
+constexpr Duration kSheddingInterval = 500ms;
+constexpr Duration kRevocableDuration = 60s;
+/// For this long after shedding, one arena starts at a time.
+constexpr Duration kPacingDuration = 30s;
+
+double get_arena_core_count(Duration tick_cost) {
+  return limits::kReplicaCount * get_replica_core_count(tick_cost);
+}
+
+bool fits_budget(const Budget& budget, double share, double unreported_amount, double amount) {
+  if (unreported_amount > 0) {
+    return unreported_amount + amount <= share * budget.get_headroom();
+  }
+  // An arena that needs more than half of the limit must not wait for an empty cluster.
+  return std::min(amount, budget.limit / 2) <= budget.get_headroom();
+}
+
+}  // namespace
+
+void AdmissionQueue::set_capacity(const Capacity& capacity, double share, Instant now) {
+  capacity_ = capacity;
+  share_ = share;
+  std::erase_if(unreported_loads_, [&](const UnreportedLoad& load) {
+    return load.core_count == 0 || now >= load.expires_at;
+  });
+  unreported_loads_.emplace_back();
+  shed_arenas(now);
+  is_blocked_ = is_hot_blocked_ = false;
+  for (auto next = waiting_tickets_.begin(); next != waiting_tickets_.end() && !is_blocked_;) {
+    try_admit(*next++, now);
+  }
+}
+
+void AdmissionQueue::request_admission(AdmissionTicket& ticket, Duration expected_tick_cost,
+                                       uint32_t expected_memory_kib, Instant now) {
+  if (ticket.is_waiting() || ticket.admitted_at_ != kNever) {
+    return;
+  }
+  ticket.set_tick_cost(expected_tick_cost);
+  ticket.memory_kib_ = expected_memory_kib;
+  ticket.waiting_since_ = now;
+  waiting_tickets_.push_back(ticket);
+  try_admit(ticket, now);
+}
+
+bool AdmissionQueue::has_established_arenas() const {
+  return capacity_.replica_age_max >= kEstablishedAge;
+}
+
+void AdmissionQueue::try_admit(AdmissionTicket& ticket, Instant now) {
+  UnreportedLoad unreported;
+  for (const UnreportedLoad& load : unreported_loads_) {
+    unreported.core_count += load.core_count;
+    unreported.hot_core_count += load.hot_core_count;
+    unreported.memory_mib += load.memory_mib;
+  }
+  const double core_count = get_arena_core_count(ticket.tick_cost_);
+  const double hot_core_count = ticket.tick_cost_ >= kHotTickCost ? core_count : 0;
+  const double memory_mib = limits::kReplicaCount * (ticket.memory_kib_ / 1024.0);
+  if (hot_core_count > 0) {
+    is_hot_blocked_ |=
+        !fits_budget(capacity_.hot_cores, share_, unreported.hot_core_count, hot_core_count);
+    if (is_hot_blocked_) {
+      return;
+    }
+  }
+  is_blocked_ |=
+      capacity_.is_closed ||
+      (has_established_arenas() && capacity_.congestion_duration >= kClosingCongestionDuration) ||
+      (now < shed_at_ + kPacingDuration && unreported.core_count > 0) ||
+      !fits_budget(capacity_.cores, share_, unreported.core_count, core_count) ||
+      !fits_budget(capacity_.memory_mib, share_, unreported.memory_mib, memory_mib);
+  if (is_blocked_) {
+    return;
+  }
+  ticket.unlink();
+  ticket.waiting_since_ = kNever;
+  ticket.admitted_at_ = now;
+  if (has_established_arenas()) {
+    revocable_tickets_.push_back(ticket);
+  }
+  UnreportedLoad& load = unreported_loads_.back();
+  load.expires_at = now + kLoadReportDelay;
+  load.core_count += core_count;
+  load.hot_core_count += hot_core_count;
+  load.memory_mib += memory_mib;
+}
+
+void AdmissionQueue::shed_arenas(Instant now) {
+  while (!revocable_tickets_.empty() &&
+         now >= revocable_tickets_.front().admitted_at_ + kRevocableDuration) {
+    revocable_tickets_.pop_front();
+  }
+  if (capacity_.congestion_duration == Duration{} || now < shed_at_ + kSheddingInterval) {
+    return;
+  }
+  if (kSimulatorUtilizationMax * capacity_.hot_cores.reserved > capacity_.hot_cores.limit) {
+    shed_hot_arenas(now);
+  } else if (capacity_.congestion_duration >= kSheddingCongestionDuration) {
+    for (size_t count = (revocable_tickets_.size() + 3) / 4; count > 0; --count) {
+      hold_arena(revocable_tickets_.back(), now);
+    }
+  }
+  if (shed_at_ == now) {
+    spdlog::warn("ticks have been queueing for {} ms, so {} arenas wait for capacity",
+                 capacity_.congestion_duration / 1ms, waiting_tickets_.size());
+  }
+}
+
+void AdmissionQueue::shed_hot_arenas(Instant now) {
+  double reserved = capacity_.hot_cores.reserved;
+  const double target = reserved + share_ * capacity_.hot_cores.get_headroom();
+  for (auto next = revocable_tickets_.end();
+       next != revocable_tickets_.begin() && reserved > target;) {
+    AdmissionTicket& ticket = *std::prev(next);
+    const double core_count = get_arena_core_count(ticket.tick_cost_);
+    // Below half of the limit, the arena would be admitted again at once.
+    if (ticket.tick_cost_ >= kHotTickCost &&
+        reserved - core_count > capacity_.hot_cores.limit / 2) {
+      reserved -= core_count;
+      hold_arena(ticket, now);
+    } else {
+      --next;
+    }
+  }
+}
+
+void AdmissionQueue::hold_arena(AdmissionTicket& ticket, Instant now) {
+  shed_at_ = ticket.waiting_since_ = now;
+  ticket.unlink();
+  waiting_tickets_.push_front(ticket);
+}
+
+}  // namespace tickarena
