@@ -8,7 +8,8 @@
 namespace tickarena {
 
 void serve_fetch(PeerNetwork& network, NodeId node_id, const pb::FetchRequest& request,
-                 PartitionBlobs& blobs, const pb::ArenaRecord& arena) {
+                 PartitionBlobs& blobs, const pb::ArenaRecord& arena,
+                 const pb::BaseState* cached_state) {
   const Lane lane = request.tick_range().is_urgent() ? Lane::kLive : Lane::kBulk;
   auto respond = [&network, node_id, lane, incarnation = network.get_incarnation(node_id),
                   request_id = request.request_id()](int field_number, const Result<Bytes>& body) {
@@ -29,7 +30,9 @@ void serve_fetch(PeerNetwork& network, NodeId node_id, const pb::FetchRequest& r
     network.send_bytes(node_id, Channel::kReplica, message, lane);
   };
 
-  if (request.has_base_state()) {
+  if (request.has_base_state() && cached_state != nullptr) {
+    respond(pb::FetchResponse::kBaseStateFieldNumber, cached_state->SerializeAsString());
+  } else if (request.has_base_state()) {
     read_base_state(blobs, arena, {request.base_state().last_tick()},
                     [respond](const Result<pb::BaseState>& state) {
                       respond(

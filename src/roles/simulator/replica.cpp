@@ -18,6 +18,8 @@ constexpr uint64_t kLiveLagTicks = 30;
 constexpr uint64_t kBackgroundLagTicks = 300;
 /// On a saturated host, background jobs may get less CPU time than the arena's new ticks take.
 constexpr Duration kPriorityBoostDelay = 3s;
+/// An arena without a new tick for this long waits for its replicas that are not live.
+constexpr Duration kAwaitedDelay = 100ms;
 
 /// A job takes at least one tick, and further ones up to these estimated costs.
 constexpr Duration kLiveJobCostMax = 1ms;
@@ -83,6 +85,8 @@ Replica::Replica(ReplicaServices& services, const ReplicaKey& key,
                                                  : std::nullopt),
       publisher_(services.routers, key_) {
   queue_.raise_committed_tick({assignment.committed_tick()});
+  observed_tick_ = queue_.get_committed_tick();
+  awaited_at_ = services.environment.get_time() + (last_suspect_tick_ ? 0ms : kAwaitedDelay);
 }
 
 bool Replica::renew_assignment(const pb::ReplicaAssignment& assignment) {
@@ -289,6 +293,13 @@ JobClass Replica::choose_job_class() {
     return JobClass::kLive;
   }
   const Instant now = services_.environment.get_time();
+  if (const Tick tick = queue_.get_committed_tick(); std::exchange(observed_tick_, tick) != tick) {
+    awaited_at_ = now + kAwaitedDelay;
+  }
+  if (now >= awaited_at_) {
+    record_coverage("simulator.awaited_rebuild");
+    return JobClass::kBoosted;
+  }
   boost_time_ = std::min(boost_time_, now + kPriorityBoostDelay);
   return now >= boost_time_ && services_.scheduler.acquire_priority_boost(shared_from_this())
              ? JobClass::kBoosted

@@ -129,6 +129,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   std::optional<Tick> fence_tick_;
   std::optional<Divergence> divergence_;
+  /// The committed tick at the last job of a rebuild, and when the arena counts as held at it.
+  Tick observed_tick_;
+  Instant awaited_at_;
 };
 
 }  // namespace tickarena

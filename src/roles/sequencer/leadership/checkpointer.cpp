@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/compression.hpp"
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
 #include "base/random.hpp"
+#include "cluster/simulator_load.hpp"
 #include "history/records/history_chunk.hpp"
 
 namespace tickarena {
@@ -15,7 +17,10 @@ namespace {
 
 /// The computation that a rebuild replays after loading the newest checkpoint.
 constexpr Duration kReplayCostTarget = 1s;
-constexpr uint64_t kIntervalTickCountMin = 10 * kTicksPerSecond;
+constexpr uint64_t kIntervalTickCountMin = 5 * kTicksPerSecond;
+/// The same for a hot arena while its leader stays. A round costs about 1% of it.
+constexpr Duration kCachedReplayCostTarget = 300ms;
+constexpr uint64_t kCachedIntervalTickCountMin = 10;
 constexpr uint64_t kRoundTimeoutTickCountMin = 3 * kTicksPerSecond;
 constexpr uint64_t kRoundTimeoutTickCountMax = 60 * kTicksPerSecond;
 /// Orders the check of an upload behind reads in the background queue.
@@ -45,20 +50,40 @@ bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimu
     add_upload(*upload);
   }
   const Tick checkpoint_tick = get_checkpoint_tick(arena_);
-  if (round_.tick > checkpoint_tick) {
+  const Tick newest_tick = std::max(checkpoint_tick, Tick{cached_states_.back().tick()});
+  const auto is_stored_round_due = [&] {
+    return (checkpoint_tick < minimum_tick && tick >= minimum_tick) ||
+           tick.value - checkpoint_tick.value >= get_interval_tick_count(tick_cost);
+  };
+  bool is_stored = false;
+  if (round_.tick > newest_tick) {
     if (tick.value - round_.tick.value < round_timeout_tick_count_) {
       return false;
     }
     record_coverage("sequencer.checkpoint_retry");
     round_timeout_tick_count_ = std::min(2 * round_timeout_tick_count_, kRoundTimeoutTickCountMax);
-  } else if ((checkpoint_tick >= minimum_tick || tick < minimum_tick) &&
-             tick.value - checkpoint_tick.value < get_interval_tick_count(tick_cost)) {
-    return false;
+    is_stored = round_.is_stored || is_stored_round_due();
   } else {
+    is_stored = is_stored_round_due();
+    if (!is_stored &&
+        (tick_cost < kHotTickCost ||
+         tick.value - newest_tick.value < std::max<uint64_t>(kCachedReplayCostTarget / tick_cost,
+                                                             kCachedIntervalTickCountMin))) {
+      return false;
+    }
     round_timeout_tick_count_ = kRoundTimeoutTickCountMin;
   }
-  round_ = {.tick = tick};
+  round_ = {.tick = tick, .is_stored = is_stored};
   return true;
+}
+
+const pb::BaseState* Checkpointer::find_cached_state(Tick last_tick) const {
+  for (const pb::BaseState& state : cached_states_ | std::views::reverse) {
+    if (Tick{state.tick()} <= last_tick && Tick{state.tick()} > get_checkpoint_tick(arena_)) {
+      return &state;
+    }
+  }
+  return nullptr;
 }
 
 void Checkpointer::add_digest(NodeId node_id, const pb::CheckpointDigest& digest) {
@@ -103,18 +128,31 @@ void Checkpointer::add_upload(pb::CheckpointUpload& upload) {
         const Result<Bytes> content = decompress_blob(*data);
         *is_valid = content && hash_bytes(*content) == digest;
       },
-      [this, token = lifetime_.get_token(), data, is_valid, checkpoint] {
+      [this, token = lifetime_.get_token(), data, is_valid, checkpoint,
+       is_stored = round_.is_stored] {
         if (token.expired()) {
           return;
         }
-        if (*is_valid) {
+        if (*is_valid && is_stored) {
           store_checkpoint(checkpoint, *data);
+        } else if (*is_valid) {
+          cache_checkpoint(checkpoint, std::move(*data));
         } else {
           record_coverage("sequencer.checkpoint_upload_invalid");
           spdlog::warn("arena {}: the uploaded checkpoint of tick {} lacks the verified digest",
                        arena_.arena_id(), checkpoint.tick());
         }
       });
+}
+
+void Checkpointer::cache_checkpoint(const pb::CheckpointRecord& checkpoint, Bytes data) {
+  if (round_.tick.value == checkpoint.tick() && verifier_.get_verified_tick() >= round_.tick) {
+    record_coverage("sequencer.checkpoint_cached");
+    std::swap(cached_states_.front(), cached_states_.back());
+    cached_states_.back().set_tick(checkpoint.tick());
+    cached_states_.back().set_digest(checkpoint.digest());
+    cached_states_.back().set_data(std::move(data));
+  }
 }
 
 void Checkpointer::store_checkpoint(const pb::CheckpointRecord& checkpoint, ByteView data) {

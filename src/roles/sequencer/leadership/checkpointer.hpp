@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/limits.hpp"
@@ -13,6 +14,9 @@ namespace tickarena {
 /// Obtains one arena's checkpoints. A round asks the replicas for the digest of one tick, fetches
 /// the data once two agree, checks and stores it, and logs it; the other members then fetch it. A
 /// round that does not finish is repeated at a later tick.
+///
+/// A hot arena has further rounds, whose checkpoints stay in this leader's memory and only shorten
+/// rebuilds.
 class Checkpointer {
  public:
   /// Marks a replica as diverged in `verifier` if its digest differs from the verified one.
@@ -26,10 +30,13 @@ class Checkpointer {
   void add_digest(NodeId node_id, const pb::CheckpointDigest& digest);
   /// Takes the data out of `upload`.
   void add_upload(pb::CheckpointUpload& upload);
+  /// Returns the newest checkpoint in memory up to `last_tick`, or null if a stored one is as new.
+  [[nodiscard]] const pb::BaseState* find_cached_state(Tick last_tick) const;
 
  private:
   struct Round {
     Tick tick;
+    bool is_stored = true;
     ReplicaVotes<uint64_t> digests{limits::kReplicaCount};
     std::optional<uint64_t> verified_digest;
     bool has_upload = false;
@@ -38,6 +45,7 @@ class Checkpointer {
   };
 
   [[nodiscard]] uint64_t get_interval_tick_count(Duration tick_cost) const;
+  void cache_checkpoint(const pb::CheckpointRecord& checkpoint, Bytes data);
   void store_checkpoint(const pb::CheckpointRecord& checkpoint, ByteView data);
 
   LeaderContext& context_;
@@ -47,6 +55,8 @@ class Checkpointer {
   Round round_;
   /// Grows with each round that does not finish, so that a slow upload is not abandoned forever.
   uint64_t round_timeout_tick_count_;
+  /// The newest is last. A replica that was assigned just before it needs the previous one.
+  std::array<pb::BaseState, 2> cached_states_;
   Lifetime lifetime_;
 };
 
