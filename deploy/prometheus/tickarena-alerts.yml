@@ -113,6 +113,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Partitions keep losing their leaders"
+      - alert: TickarenaNodeEvicted
+        expr: tickarena_evicted == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is evicted for {{ $labels.reason }}"
       - alert: TickarenaCommitSlow
         expr: >-
           histogram_quantile(0.99, sum by (instance, le)

@@ -5,5 +5,4 @@ Patches that have not passed the checks. Apply one with `git apply --3way`, and 
 | Patch | State |
 |---|---|
 | `projection-travel` | Limits how far a joint projection moves a body, because queries assume 2 m per step. No test shows the need |
-| `slow-nodes` | Eviction of slow, lossy and flapping sequencers and routers. Unverified |
 | `input-deadline` | See [router.md](router.md) |

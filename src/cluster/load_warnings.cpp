@@ -1,5 +1,6 @@
 #include "cluster/load_warnings.hpp"
 
+#include "cluster/eviction.hpp"
 #include "cluster/key_inventory.hpp"
 #include "cluster/lateness.hpp"
 #include "cluster/resource_limits.hpp"
@@ -16,6 +17,11 @@ constexpr float kWarningLateShare = 0.05F;
 void add_node_warnings(const pb::NodeEntry& node, std::vector<std::string>& warnings) {
   const pb::NodeLoad& load = node.load();
   const uint32_t node_id = node.description().node_id();
+  if (is_evicted(&node)) {
+    warnings.push_back(
+        fmt::format("node_id={} is evicted for reason={}, so its peers take its work", node_id,
+                    get_reason_name(node.eviction().reason())));
+  }
   if (load.slow_sync_share() > kWarningLateShare) {
     warnings.push_back(
         fmt::format("node_id={} has a slow disk: {:.0f}% of its WAL syncs take more than {} ms",

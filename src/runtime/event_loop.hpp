@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/metrics.hpp"
+#include "runtime/kernel_counters.hpp"
 #include "runtime/socket_streams.hpp"
 #include "runtime/task_pool.hpp"
 
@@ -27,6 +28,8 @@ class EventLoop final : public Environment {
   [[nodiscard]] std::chrono::sys_seconds get_wall_time() const override;
   uint64_t generate_random() override;
   [[nodiscard]] ProcessUsage get_process_usage() const override;
+  [[nodiscard]] ThreadTimes get_thread_times() const override { return read_thread_times(); }
+  [[nodiscard]] HostTimes get_host_times() const override { return read_host_times(); }
   void add_poller(Poller& poller) override { pollers_.push_back(&poller); }
 
   Result<void> listen(const std::string& address, const StreamOptions& options,
@@ -52,6 +55,9 @@ class EventLoop final : public Environment {
   }
   std::string get_peer_name(StreamId stream_id) override {
     return streams_.get_peer_name(stream_id);
+  }
+  SegmentCounts get_segment_counts(StreamId stream_id) override {
+    return read_segment_counts(streams_.get_descriptor(stream_id));
   }
   std::string get_connect_problem(StreamId stream_id) override {
     return streams_.get_connect_problem(stream_id);

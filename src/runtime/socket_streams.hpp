@@ -32,6 +32,11 @@ class SocketStreams final : public Poller {
   void set_handler(StreamId stream_id, StreamHandler& handler);
   void set_reading(StreamId stream_id, bool is_reading);
   [[nodiscard]] std::string get_peer_name(StreamId stream_id);
+  /// Returns -1 for a stream without a socket.
+  [[nodiscard]] int get_descriptor(StreamId stream_id) {
+    const Stream* stream = find_stream(stream_id);
+    return stream != nullptr && stream->socket ? stream->socket->get_descriptor() : -1;
+  }
   [[nodiscard]] std::string get_connect_problem(StreamId stream_id);
   [[nodiscard]] bool has_handshake_backlog() const;
   void set_accept_interval(Duration interval) { accept_interval_ = interval; }

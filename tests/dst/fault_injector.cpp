@@ -35,6 +35,7 @@ FaultInjector::FaultInjector(Harness& harness)
       &FaultInjector::stall_viewer,        &FaultInjector::stop_node,
       &FaultInjector::drain_node,          &FaultInjector::add_node,
       &FaultInjector::impair_client_paths, &FaultInjector::jitter_client_paths,
+      &FaultInjector::throttle_node,       &FaultInjector::drop_packets,
   };
   enabled_faults_.resize(2 + random_.draw_below(10));
   for (Fault& fault : enabled_faults_) {
@@ -167,7 +168,26 @@ void FaultInjector::pause_machine() {
   }
 }
 
+void FaultInjector::throttle_node() {
+  SimulatedMachine& machine = *draw_any_node().machine;
+  const Duration period = random_.draw_below(3) == 0 ? random_.draw_duration(500ms, 1500ms)
+                                                     : random_.draw_duration(30ms, 200ms);
+  const Duration pause = random_.draw_duration(period / 3, period * 9 / 10);
+  spdlog::info("FAULT pause {} for {:.0f} of every {:.0f} ms", machine.get_host(),
+               to_milliseconds(pause), to_milliseconds(period));
+  machine.start_throttling(pause, period);
+  schedule_undo([&machine] { machine.stop_throttling(); });
+}
+
 // Network.
+
+void FaultInjector::drop_packets() {
+  const std::string host = draw_any_node().machine->get_host();
+  const double share = 0.3 * random_.draw_fraction();
+  spdlog::info("FAULT drop {:.0f}% of the packets of {}", 100 * share, host);
+  simulation_.get_network().set_loss(host, share);
+  schedule_undo([this, host] { simulation_.get_network().set_loss(host, 0); });
+}
 
 void FaultInjector::isolate_machine() {
   const SimulatedMachine& machine = draw_machine();

@@ -36,6 +36,9 @@ class FaultInjector {
   void drain_node();
   void add_node();
   void pause_machine();
+  /// Pauses a node periodically: often for a slow one, and for longer for a flapping one.
+  void throttle_node();
+  void drop_packets();
   void isolate_machine();
   void isolate_quorum();
   void block_direction();

@@ -53,6 +53,10 @@ void SimulatedEnvironment::set_reading(StreamId stream_id, bool is_reading) {
   simulation_.get_network().set_reading(stream_id, is_reading);
 }
 
+SegmentCounts SimulatedEnvironment::get_segment_counts(StreamId stream_id) {
+  return simulation_.get_network().get_segment_counts(stream_id);
+}
+
 void SimulatedEnvironment::close(StreamId stream_id) {
   simulation_.get_network().close(stream_id);
 }

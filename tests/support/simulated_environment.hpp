@@ -30,6 +30,7 @@ class SimulatedEnvironment final : public Environment {
   void set_reading(StreamId stream_id, bool is_reading) override;
   /// Simulated streams have no certificates.
   std::string get_peer_name(StreamId /*stream_id*/) override { return {}; }
+  SegmentCounts get_segment_counts(StreamId stream_id) override;
   void close(StreamId stream_id) override;
   void post(Task task) override;
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;

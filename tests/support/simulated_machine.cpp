@@ -43,6 +43,26 @@ void SimulatedMachine::set_paused(bool is_paused) {
   }
 }
 
+void SimulatedMachine::start_throttling(Duration pause, Duration period) {
+  const uint64_t generation = ++throttle_generation_;
+  set_paused(is_running());
+  simulation_.schedule(pause, [=, this] {
+    if (generation == throttle_generation_) {
+      set_paused(false);
+    }
+  });
+  simulation_.schedule(period, [=, this] {
+    if (generation == throttle_generation_) {
+      start_throttling(pause, period);
+    }
+  });
+}
+
+void SimulatedMachine::stop_throttling() {
+  ++throttle_generation_;
+  set_paused(false);
+}
+
 void SimulatedMachine::set_disk_hung(bool is_hung) {
   is_disk_hung_ = is_hung;
   schedule_disk_task(log_queue_);

@@ -45,6 +45,9 @@ class SimulatedMachine {
   void cut_power();
   /// SIGSTOP and SIGCONT. The machine still accepts connections and buffers data.
   void set_paused(bool is_paused);
+  /// Pauses the machine's processes for `pause` of every `period`, until stop_throttling().
+  void start_throttling(Duration pause, Duration period);
+  void stop_throttling();
   /// While hung, no task of TaskQueue::kLog or kDisk finishes.
   void set_disk_hung(bool is_hung);
   /// Adds `delay` to every task of TaskQueue::kLive, kHeavy and kBackground.
@@ -100,6 +103,8 @@ class SimulatedMachine {
   Duration log_write_delay_{};
   bool is_paused_ = false;
   bool is_disk_hung_ = false;
+  /// Increases to cancel the scheduled steps of start_throttling().
+  uint64_t throttle_generation_ = 0;
   /// Increases when a process ends.
   uint64_t process_generation_ = 0;
   std::vector<std::shared_ptr<SimulatedEnvironment>> loops_;

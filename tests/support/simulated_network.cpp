@@ -42,6 +42,7 @@ void SimulatedNetwork::heal() {
   blocked_directions_.clear();
   isolated_hosts_.clear();
   delays_.clear();
+  loss_shares_.clear();
 }
 
 void SimulatedNetwork::reset_random_stream(const std::string& host) {
@@ -233,8 +234,25 @@ void SimulatedNetwork::fail_endpoint(Endpoint& endpoint, CloseReason reason) {
   });
 }
 
+SegmentCounts SimulatedNetwork::get_segment_counts(StreamId stream_id) {
+  const Endpoint* endpoint = find_endpoint(stream_id);
+  const Endpoint* peer = endpoint == nullptr ? nullptr : find_endpoint(endpoint->peer_id);
+  if (peer == nullptr) {
+    return {};
+  }
+  return {endpoint->inbound_counts.total_count + peer->inbound_counts.total_count,
+          endpoint->inbound_counts.lost_count + peer->inbound_counts.lost_count};
+}
+
 void SimulatedNetwork::send_segment(Endpoint& receiver, Bytes data) {
-  const Instant arrival_time = events_.get_time() + draw_latency(receiver.peer_host, receiver.host);
+  Instant arrival_time = events_.get_time() + draw_latency(receiver.peer_host, receiver.host);
+  ++receiver.inbound_counts.total_count;
+  for (const auto& [host, share] : loss_shares_) {
+    if ((host == receiver.host || host == receiver.peer_host) && random_.draw_fraction() < share) {
+      ++receiver.inbound_counts.lost_count;
+      arrival_time += random_.draw_duration(10ms, 40ms);
+    }
+  }
   receiver.inbound_segments.push_back({arrival_time, std::move(data)});
   schedule_delivery(receiver);
 }

@@ -29,7 +29,9 @@ class SimulatedNetwork {
                                 const std::string& target_host) const;
   /// Adds `delay` to the latency of one direction.
   void set_delay(const std::string& source_host, const std::string& target_host, Duration delay);
-  /// Removes all blocks, isolations and delays.
+  /// Delays `share` of the segments from and to `host` by a retransmission.
+  void set_loss(const std::string& host, double share) { loss_shares_[host] = share; }
+  /// Removes all blocks, isolations, delays and losses.
   void heal();
   /// Resets one random stream of `host`: both ends see it close, and bytes in flight are lost.
   void reset_random_stream(const std::string& host);
@@ -70,6 +72,7 @@ class SimulatedNetwork {
     bool is_reading = true;
     bool is_delivery_scheduled = false;
     bool awaits_writable = false;
+    SegmentCounts inbound_counts;
   };
 
   Result<void> listen(SimulatedEnvironment& loop, const std::string& address,
@@ -79,6 +82,7 @@ class SimulatedNetwork {
   size_t write(StreamId stream_id, std::span<const ByteView> buffers);
   void set_reading(StreamId stream_id, bool is_reading);
   void close(StreamId stream_id);
+  SegmentCounts get_segment_counts(StreamId stream_id);
   void remove_loop(const SimulatedEnvironment& loop, bool notifies_peers);
 
   Endpoint& add_endpoint(SimulatedEnvironment& loop, const StreamOptions& options,
@@ -105,6 +109,7 @@ class SimulatedNetwork {
   std::set<HostPair> blocked_directions_;
   std::set<std::string> isolated_hosts_;
   std::map<HostPair, Duration> delays_;
+  std::map<std::string, double> loss_shares_;
   uint64_t trace_hash_ = 0;
   uint64_t write_count_ = 0;
 };

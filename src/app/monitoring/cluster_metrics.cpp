@@ -1,6 +1,7 @@
 #include "app/monitoring/cluster_metrics.hpp"
 
 #include "base/node_config.hpp"
+#include "cluster/eviction.hpp"
 #include "cluster/partition_members.hpp"
 
 namespace tickarena {
@@ -64,6 +65,16 @@ void write_recovery_metrics(const ClusterClient& cluster, const pb::NodeReport& 
   }
 }
 
+void write_eviction_metrics(const ClusterClient& cluster, MetricWriter& writer) {
+  const pb::NodeEntry* node = cluster.find_node({cluster.get_description().node_id()});
+  for (int reason = pb::EVICTION_REASON_NONE + 1; reason < pb::EvictionReason_ARRAYSIZE; ++reason) {
+    writer.add_gauge({"evicted",
+                      "1 while the node's work moves to healthier peers.",
+                      {"reason", get_reason_name(static_cast<pb::EvictionReason>(reason))}},
+                     node != nullptr && node->eviction().reason() == reason);
+  }
+}
+
 void write_router_metrics(const pb::NodeLoad& load, MetricWriter& writer) {
   writer.add_gauge({"viewers", "Connected viewers."}, load.viewer_count());
   writer.add_gauge({"viewers_limit", "Viewers that the router accepts."}, load.viewer_capacity());
@@ -84,6 +95,7 @@ void write_cluster_metrics(const ClusterClient& cluster, const pb::NodeReport& r
   writer.add_gauge({"main_loop_utilization_ratio",
                     "Share of a core that the main event loop uses, over about 10 s."},
                    report.load().main_loop_utilization());
+  write_eviction_metrics(cluster, writer);
   write_partition_metrics(cluster, writer);
   if (role == NodeRole::kSequencer) {
     write_leader_metrics(report, writer);

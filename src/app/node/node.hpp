@@ -10,6 +10,7 @@
 #include "app/node/operator_service.hpp"
 #include "app/node/revocation_observer.hpp"
 #include "base/node_config.hpp"
+#include "cluster/health_monitor.hpp"
 #include "roles/controller/controller.hpp"
 #include "roles/gateway/gateway.hpp"
 #include "roles/router/router.hpp"
@@ -70,6 +71,7 @@ class Node {
   Environment& environment_;
   PeerNetwork network_;
   ClusterClient cluster_;
+  HealthMonitor health_monitor_{environment_, network_, cluster_};
   std::unique_ptr<LogHost> log_host_;
   std::unique_ptr<OperatorService> operator_service_;
   std::unique_ptr<Controller> controller_;

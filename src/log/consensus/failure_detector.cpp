@@ -10,6 +10,8 @@ namespace {
 /// A peer that returns within this many failure timeouts was slow, not down.
 constexpr int kSlowPeerFactor = 4;
 constexpr Duration kExtensionDuration = 20s;
+/// A peer streams once it has sent entries for this long, without a pause of a streaming timeout.
+constexpr Duration kStreamDurationMin = 500ms;
 
 }  // namespace
 
@@ -39,7 +41,32 @@ void FailureDetector::record_message(NodeId node_id, bool is_available, Instant 
     peer.extended_timeout = 2 * silence;
     peer.extension_end = now + kExtensionDuration;
   }
+  if (peer.is_alive && (silence >= peer.silence_max || now >= peer.silence_max_end)) {
+    peer.silence_max = silence;
+    peer.silence_max_end = now + kExtensionDuration;
+  }
   set_alive(node_id, peer, is_available);
+}
+
+void FailureDetector::record_entries(NodeId node_id) {
+  Peer& peer = peers_.at(node_id);
+  if (peer.message_time - std::exchange(peer.entry_time, peer.message_time) >
+      options_.get_streaming_timeout()) {
+    peer.stream_start = peer.message_time;
+  }
+}
+
+Duration FailureDetector::get_timeout(const Peer& peer, Instant now) const {
+  if (now < peer.extension_end) {
+    return peer.extended_timeout;
+  }
+  // Only a leader with live arenas is worth the risk of a false election.
+  const bool is_streaming = peer.entry_time - peer.stream_start >= kStreamDurationMin &&
+                            peer.message_time - peer.entry_time < options_.get_streaming_timeout();
+  return is_streaming ? std::min(std::max({options_.get_streaming_timeout(),
+                                           3 * options_.heartbeat_interval, 2 * peer.silence_max}),
+                                 options_.failure_timeout)
+                      : options_.failure_timeout;
 }
 
 Instant FailureDetector::check_timeouts(Instant now) {
@@ -48,8 +75,7 @@ Instant FailureDetector::check_timeouts(Instant now) {
     if (!peer.is_alive) {
       continue;
     }
-    const Duration timeout =
-        now < peer.extension_end ? peer.extended_timeout : options_.failure_timeout;
+    const Duration timeout = get_timeout(peer, now);
     if (now < peer.message_time + timeout) {
       deadline = std::min(deadline, peer.message_time + timeout);
       continue;

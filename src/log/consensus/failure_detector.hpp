@@ -46,6 +46,8 @@ class FailureDetector {
   void record_connection(NodeId node_id, Instant now);
   void record_disconnection(NodeId node_id);
   void record_message(NodeId node_id, bool is_available, Instant now);
+  /// The last message of `node_id` had log entries.
+  void record_entries(NodeId node_id);
   /// Marks silent peers as failed, and returns the time of the next call.
   Instant check_timeouts(Instant now);
   /// Returns the peers whose is_alive() has changed since the last call.
@@ -59,8 +61,15 @@ class FailureDetector {
     /// Replaces the failure timeout until `extension_end`, after a timeout proved wrong.
     Duration extended_timeout{};
     Instant extension_end{};
+    /// The last message with entries, and the first one since which they arrived at the tick rate.
+    Instant entry_time{};
+    Instant stream_start{};
+    /// The longest recent silence that did not end in a timeout.
+    Duration silence_max{};
+    Instant silence_max_end{};
   };
 
+  [[nodiscard]] Duration get_timeout(const Peer& peer, Instant now) const;
   void set_alive(NodeId node_id, Peer& peer, bool is_alive);
 
   const LogOptions& options_;

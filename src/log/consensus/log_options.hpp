@@ -32,6 +32,8 @@ struct LogOptions {
   /// Time for which a member must be in service before leadership is transferred to it.
   Duration transfer_delay = 3s;
 
+  /// The shortest failure timeout, for a node that was sending ticks punctually.
+  [[nodiscard]] Duration get_streaming_timeout() const { return failure_timeout * 16 / 35; }
   /// Limits a partition's entries that no snapshot covers.
   [[nodiscard]] size_t get_log_bytes_max() const { return 16 * uncommitted_bytes_max; }
 };

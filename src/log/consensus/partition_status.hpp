@@ -53,6 +53,8 @@ enum class MemberRole {
 /// Why a node should not lead. A leader hands over to a member with a lower penalty.
 enum class LeadershipPenalty : uint8_t {
   kNone,
+  /// The node is slow, lossy or flapping.
+  kEvicted,
   kDraining,
   /// The node does not reach the nodes that a leader has to serve.
   kIsolated,

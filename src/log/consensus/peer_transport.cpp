@@ -90,6 +90,11 @@ Result<void> PeerTransport::receive_batch(NodeId node_id, ByteView bytes, pb::Ra
   outbox.has_slow_disk = batch.has_slow_disk();
   outbox.peer_penalty = static_cast<LeadershipPenalty>(batch.leadership_penalty());
   detector_.record_message(node_id, !batch.is_unavailable(), get_time());
+  if (std::ranges::any_of(batch.messages(), [](const pb::RaftMessage& message) {
+        return !message.append_request().entries().empty();
+      })) {
+    detector_.record_entries(node_id);
+  }
   return {};
 }
 

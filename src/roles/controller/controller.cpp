@@ -107,6 +107,7 @@ void Controller::on_leadership_gained(Term term) {
   leadership_ = Leadership{.term = term, .next_rebalance_time = now + options_.rebalance_interval};
   leadership_->reports_complete_time = now + kReportTimeout;
   leadership_->is_collecting = get_generation(term) > get_generation({cluster_.get_map().term()});
+  outliers_.adopt_evictions(cluster_.get_map(), now);
   // The last map stands in for the reports that have not arrived yet.
   for (const auto& [node_id, description] : nodes_) {
     NodeStatus& status = leadership_->statuses[node_id];
@@ -193,6 +194,9 @@ Result<void> Controller::apply_update(ByteView bytes) {
 }
 
 void Controller::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
+  if (const pb::NodeEntry* node = cluster_.find_node(node_id)) {
+    outliers_.record_disconnection(*node, environment_.get_time());
+  }
   if (leadership_ && leadership_->statuses.contains(node_id)) {
     leadership_->statuses[node_id].is_alive = false;
     schedule_update();
@@ -210,6 +214,8 @@ void Controller::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView m
     queue_report_query(node_id, parsed.partition_query());
   } else if (parsed.has_partition_query()) {
     answer_partition_query(node_id, parsed.partition_query());
+  } else if (parsed.has_health() && leadership_) {
+    outliers_.record_report(node_id, parsed.health(), environment_.get_time());
   } else if (parsed.has_report() && leadership_) {
     record_report(node_id, parsed.report());
   }
@@ -357,6 +363,9 @@ Instant Controller::poll() {
     return kNever;
   }
   const Instant now = environment_.get_time();
+  if (now >= outliers_.get_deadline() && outliers_.update_evictions(cluster_.get_map(), now)) {
+    schedule_update();
+  }
   if (now >= leadership_->next_update_time) {
     leadership_->next_update_time = now + scale_with_cluster(kUpdateInterval, nodes_.size());
     if (history_id_ == kNoHistory) {
@@ -394,7 +403,7 @@ Instant Controller::poll() {
       propose_changes(now);
     }
   }
-  return leadership_->next_update_time;
+  return std::min(leadership_->next_update_time, outliers_.get_deadline());
 }
 
 bool Controller::is_collection_complete(Instant now) const {
@@ -558,6 +567,7 @@ pb::ClusterMap Controller::make_map() const {
     *entry.mutable_description() = description;
     entry.set_is_alive(status.is_alive);
     *entry.mutable_load() = status.load;
+    outliers_.write_eviction(entry);
     entry.set_is_drain_requested(drained_ids_.contains(node_id));
     entry.set_is_draining(entry.is_drain_requested() ||
                           (status.is_alive && status.load.is_stopping()));

@@ -10,6 +10,7 @@
 #include "proto/controller.pb.h"
 #include "roles/controller/key_planner.hpp"
 #include "roles/controller/key_store.hpp"
+#include "roles/controller/outlier_detector.hpp"
 #include "roles/controller/partition_planner.hpp"
 #include "roles/controller/partition_recovery.hpp"
 #include "roles/controller/partition_tracker.hpp"
@@ -136,6 +137,8 @@ class Controller final : private StateMachineProvider,
   KeyStore keys_;
   PartitionEntries partitions_;
   ClusterHistoryId history_id_;
+  /// Followers count disconnections too, because the leader may be the node that restarts.
+  OutlierDetector outliers_;
   std::optional<Leadership> leadership_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_health.hpp"
+#include "cluster/eviction.hpp"
 #include "cluster/router_affinity.hpp"
 #include "proto/cluster.pb.h"
 
@@ -23,6 +24,10 @@ constexpr double kBalanceGain = 0.25;
 constexpr Duration kBalanceIntervalMin = 2ms;
 /// A few viewers are drained faster than Handover::kDrainDuration demands.
 constexpr Duration kDrainIntervalMax = 5ms;
+/// Most students only promote their standby, so an eviction can be much faster than a drain.
+constexpr Duration kEvictionInterval = 200us;
+/// No student leaves an evicted router unless another one uses less of its cores and main loop.
+constexpr double kEvictionUtilizationMax = 0.6;
 
 double get_viewer_limit(const pb::NodeLoad& load) {
   return std::min(kCapacityShare * load.viewer_capacity(),
@@ -65,22 +70,30 @@ HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id,
     }
   }
   HandoverPlan plan{.neighborhoods = {map, pb::NODE_ROLE_ROUTER}, .is_draining = is_draining};
+  bool has_spare_cpu = false;
   for (const pb::NodeEntry* node : routers) {
     const NodeId node_id{node->description().node_id()};
     const double viewer_count = node->load().viewer_count();
     const double limit = get_viewer_limit(node->load());
     const double even_share = total_viewer_count * limit / std::max(total_limit, 1.0);
     if (node_id == own_id) {
+      plan.is_evicted = is_evicted(node) && !is_draining;
       if (viewer_count > std::max(kBalancedUtilizationMin * limit, kImbalanceMax * even_share)) {
         plan.surplus_fraction = 1 - even_share / viewer_count;
       }
-    } else if (has_room(node)) {
+    } else if (has_room(node) && (is_draining || !is_evicted(node))) {
+      const pb::NodeLoad& load = node->load();
+      has_spare_cpu |=
+          load.main_loop_utilization() < kEvictionUtilizationMax &&
+          load.busy_core_count() <
+              kEvictionUtilizationMax * std::min(load.core_count(), load.viewer_loop_count() + 1);
       plan.targets.push_back({.node_id = node_id,
                               .url = get_view_url(*node),
                               .room = limit - viewer_count,
                               .deficit = even_share - viewer_count});
     }
   }
+  plan.is_evicted &= has_spare_cpu;
   // A drained router admits viewers under the same condition, so it does not redirect them back.
   if (std::ranges::none_of(routers, has_room)) {
     plan.overflow_url = find_drained_router_url(map, own_id);
@@ -90,6 +103,7 @@ HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id,
 
 void Handover::set_plan(HandoverPlan plan, Instant now) {
   const bool was_draining = is_draining();
+  is_eviction_pending_ = plan.is_evicted && (is_eviction_pending_ || !plan_.is_evicted);
   plan_ = std::move(plan);
   if (is_draining() != was_draining) {
     stream_ids_.clear();
@@ -98,6 +112,8 @@ void Handover::set_plan(HandoverPlan plan, Instant now) {
 }
 
 void Handover::start_period(size_t viewer_count, Instant now, Instant end_time) {
+  is_moving_students_ = std::exchange(is_eviction_pending_, false) ||
+                        (is_moving_students_ && is_evicted() && !stream_ids_.empty());
   stream_ids_.clear();
   next_move_at_ = now;
   settled_count_ = 0;
@@ -109,6 +125,13 @@ void Handover::start_period(size_t viewer_count, Instant now, Instant end_time) 
 }
 
 void Handover::consider_viewer(const Viewer& viewer, Instant now) {
+  if (is_moving_students_) {
+    if (viewer.audience != nullptr && viewer.priority == kStudentPriority && !viewer.is_standby() &&
+        !viewer.is_pinned) {
+      stream_ids_.push_back(viewer.stream_id);
+    }
+    return;
+  }
   if (viewer.audience == nullptr || (!is_draining() && move_probability_ == 0)) {
     return;
   }
@@ -136,7 +159,9 @@ std::optional<StreamId> Handover::take_due_viewer(Instant now) {
   if (now < get_next_move_time()) {
     return std::nullopt;
   }
-  const Duration interval = (period_end_time_ - next_move_at_) / std::ssize(stream_ids_);
+  const Duration interval = is_moving_students_
+                                ? kEvictionInterval
+                                : (period_end_time_ - next_move_at_) / std::ssize(stream_ids_);
   next_move_at_ += is_draining() ? std::min(interval, kDrainIntervalMax) : interval;
   const StreamId stream_id = stream_ids_.front();
   stream_ids_.pop_front();
@@ -144,8 +169,9 @@ std::optional<StreamId> Handover::take_due_viewer(Instant now) {
 }
 
 std::string_view Handover::select_move_url(const Viewer& viewer) {
-  return select_url(viewer.audience->arena_id, viewer.audience->viewer_count, viewer.priority,
-                    is_draining() ? &HandoverTarget::room : &HandoverTarget::deficit);
+  return select_url(
+      viewer.audience->arena_id, viewer.audience->viewer_count, viewer.priority,
+      is_draining() || is_moving_students_ ? &HandoverTarget::room : &HandoverTarget::deficit);
 }
 
 /// Chooses as gateways do: among the first routers of the arena's order, so that a class stays

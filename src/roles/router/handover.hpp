@@ -26,6 +26,8 @@ struct HandoverPlan {
   std::vector<HandoverTarget> targets;
   Neighborhoods neighborhoods;
   bool is_draining = false;
+  /// This router is evicted, and the targets have room for its students.
+  bool is_evicted = false;
   /// The fraction of this router's viewers beyond its even share; 0 if moving them would not pay.
   double surplus_fraction = 0;
   /// A drained router with room, while no router in service has any; otherwise empty.
@@ -39,8 +41,8 @@ struct HandoverPlan {
                                               bool is_draining);
 
 /// Decides which viewers of one loop move to another router, when, and where to: all of them in a
-/// drain, and otherwise the spectators of large audiences beyond the router's share. A moved viewer
-/// resumes at its next tick. Performs no I/O.
+/// drain, the students in an eviction, and otherwise the spectators of large audiences beyond the
+/// router's share. A moved viewer resumes at its next tick. Performs no I/O.
 class Handover {
  public:
   /// A drain moves all viewers within this time.
@@ -54,6 +56,7 @@ class Handover {
   void set_plan(HandoverPlan plan, Instant now);
   /// Returns false in a drain while no other router has room.
   [[nodiscard]] bool is_draining() const { return plan_.is_draining && !plan_.targets.empty(); }
+  [[nodiscard]] bool is_evicted() const { return plan_.is_evicted; }
 
   /// Starts a period that ends at `end_time`. Call consider_viewer() for each of the loop's
   /// `viewer_count` viewers next.
@@ -85,6 +88,9 @@ class Handover {
   uint32_t loop_count_;
   HandoverPlan plan_;
   Instant drain_end_time_ = kNever;
+  /// Only an eviction's first period moves students, so one that reaches no other router can stay.
+  bool is_eviction_pending_ = false;
+  bool is_moving_students_ = false;
   /// The viewers to move in the current period; at most all of the loop's.
   std::deque<StreamId> stream_ids_;
   /// The chance of each spectator to be moved for balance in the current period.

@@ -113,8 +113,9 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
 void ViewerLoop::set_handover_plan(HandoverPlan plan) {
   is_ready_ = true;
   const bool was_draining = handover_.is_draining();
+  const bool was_evicted = handover_.is_evicted();
   handover_.set_plan(std::move(plan), environment_.get_time());
-  if (handover_.is_draining() && !was_draining) {
+  if ((handover_.is_draining() && !was_draining) || (handover_.is_evicted() && !was_evicted)) {
     next_sweep_at_ = Instant::min();
   }
 }

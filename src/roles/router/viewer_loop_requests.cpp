@@ -174,7 +174,8 @@ Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDeliver
   const bool was_standby = viewer.is_standby();
   const bool is_alternating = message.delivery == protocol::Delivery::kEvenTicks ||
                               message.delivery == protocol::Delivery::kOddTicks;
-  if (was_standby && is_alternating && quota_.is_late(environment_.get_time())) {
+  if (was_standby && is_alternating &&
+      (handover_.is_evicted() || quota_.is_late(environment_.get_time()))) {
     redirect_viewer(viewer.stream_id, {});
     return {};
   }

@@ -1,6 +1,9 @@
 #include "roles/sequencer/log_supervisor.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "cluster/eviction.hpp"
 
 namespace tickarena {
 namespace {
@@ -49,6 +52,11 @@ LogSupervisor::LogSupervisor(Environment& environment, ClusterClient& cluster, L
 }
 
 void LogSupervisor::on_map_changed() {
+  if (const bool is_node_evicted =
+          is_evicted(cluster_.find_node({cluster_.get_description().node_id()}));
+      std::exchange(is_evicted_, is_node_evicted) != is_node_evicted) {
+    update_penalty();
+  }
   const pb::ClusterMap& map = cluster_.get_map();
   for (const auto* entries : {&map.partitions(), &map.pending_partitions()}) {
     for (const pb::PartitionEntry& entry : *entries) {
@@ -161,6 +169,8 @@ void LogSupervisor::update_penalty() {
     penalty = LeadershipPenalty::kIsolated;
   } else if (cluster_.is_draining()) {
     penalty = LeadershipPenalty::kDraining;
+  } else if (is_evicted_) {
+    penalty = LeadershipPenalty::kEvicted;
   }
   log_host_.set_leadership_penalty(penalty);
 }

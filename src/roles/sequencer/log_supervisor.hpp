@@ -27,6 +27,7 @@ class LogSupervisor final : private ClusterObserver {
   LogHost& log_host_;
   /// When the node last reached enough simulators, routers and gateways.
   Instant linked_at_;
+  bool is_evicted_ = false;
 };
 
 }  // namespace tickarena

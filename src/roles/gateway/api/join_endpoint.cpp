@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/eviction.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 
@@ -58,6 +59,9 @@ std::vector<std::string> JoinEndpoint::select_command_urls(ArenaId arena_id) {
   // published URL would otherwise bring every class to one event loop.
   const auto get_rank = [&](const pb::NodeDescription& gateway) {
     const Neighborhoods& neighborhoods = cluster_.get_neighborhoods(pb::NODE_ROLE_GATEWAY);
+    if (is_evicted(cluster_.find_node({gateway.node_id()}))) {
+      return 2;
+    }
     return neighborhoods.has_node(arena_id, {gateway.node_id()}) ? 0 : 1;
   };
   const pb::NodeDescription& own = cluster_.get_description();
@@ -65,12 +69,12 @@ std::vector<std::string> JoinEndpoint::select_command_urls(ArenaId arena_id) {
   const bool is_busy =
       own_entry != nullptr && own_entry->load().session_count() > kPreferredSessionCountMax;
   std::vector<std::tuple<int, uint64_t, std::string_view>> gateways = {
-      {cluster_.is_draining() ? 2 : get_rank(own), is_busy ? environment_.generate_random() : 0,
+      {cluster_.is_draining() ? 3 : get_rank(own), is_busy ? environment_.generate_random() : 0,
        own.client_url()}};
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
     const pb::NodeDescription& other = node.description();
     if (other.role() == pb::NODE_ROLE_GATEWAY && other.node_id() != own.node_id()) {
-      gateways.emplace_back(node.is_alive() && !node.is_draining() ? get_rank(other) : 2,
+      gateways.emplace_back(node.is_alive() && !node.is_draining() ? get_rank(other) : 3,
                             environment_.generate_random(), other.client_url());
     }
   }

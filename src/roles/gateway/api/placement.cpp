@@ -4,6 +4,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "cluster/eviction.hpp"
 #include "cluster/router_affinity.hpp"
 
 namespace tickarena {
@@ -20,7 +21,7 @@ constexpr double kCommandPerSecondCost = 0.1;
 constexpr double kHomeCostFactor = 0.8;
 constexpr double kHomeCostOffset = 3 * kLiveArenaCost;
 
-enum class RouterHealth { kAvailable, kOverloaded, kDraining, kDown };
+enum class RouterHealth { kAvailable, kOverloaded, kEvicted, kDraining, kDown };
 
 struct RankedRouter {
   RouterHealth health;
@@ -35,6 +36,9 @@ RouterHealth get_router_health(const pb::NodeEntry& node) {
   }
   if (node.is_draining()) {
     return RouterHealth::kDraining;
+  }
+  if (is_evicted(&node)) {
+    return RouterHealth::kEvicted;
   }
   const bool is_overloaded = load.is_overloaded() ||
                              load.viewer_count() > kUtilizationMax * load.viewer_capacity() ||

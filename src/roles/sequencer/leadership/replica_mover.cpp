@@ -38,6 +38,9 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
     return simulators.is_draining(replica.node_id);
   });
   const bool is_drain = source != replicas.end();
+  if (!is_drain && now >= next_move_time_ && move_evicted_replica(plan, now)) {
+    return;
+  }
   if (now < next_move_time_ || (!is_drain && now < next_balance_time_)) {
     return;
   }
@@ -73,6 +76,29 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
     plan.add_record(node_, *target_id).set_predecessor_id(source->replica_id.value);
     move_slot_ = std::move(slot);
   }
+}
+
+bool ReplicaMover::move_evicted_replica(ReplicaSetPlan& plan, Instant now) {
+  const std::span<const MonitoredReplica> replicas = monitor_.get_replicas();
+  SimulatorDirectory& simulators = node_.simulators;
+  const auto source = std::ranges::find_if(replicas, [&](const MonitoredReplica& replica) {
+    return simulators.is_evicted(replica.node_id);
+  });
+  SimulatorDirectory::MoveSlot slot =
+      source == replicas.end() ? nullptr : simulators.acquire_move_slot();
+  if (!slot) {
+    return false;
+  }
+  std::vector<NodeId> other_ids = plan.node_ids;
+  std::erase(other_ids, source->node_id);
+  const std::optional<NodeId> target_id = simulators.find_eviction_target(
+      {.arena_id = arena_id_, .tick_cost = plan.tick_cost, .occupied_node_ids = other_ids}, now);
+  if (target_id) {
+    record_coverage("sequencer.move_for_eviction");
+    plan.add_record(node_, *target_id).set_predecessor_id(source->replica_id.value);
+    move_slot_ = std::move(slot);
+  }
+  return target_id.has_value();
 }
 
 void ReplicaMover::finish_move(ReplicaSetPlan& plan) const {

@@ -4,7 +4,7 @@
 
 namespace tickarena {
 
-/// Moves one arena's replicas for balance or off a draining simulator.
+/// Moves one arena's replicas for balance or off a draining or evicted simulator.
 ///
 /// A move adds a fourth replica as a learner. It counts only once it has caught up, and its
 /// predecessor leaves in the same change.
@@ -22,6 +22,9 @@ class ReplicaMover {
   void finish_move(ReplicaSetPlan& plan) const;
 
  private:
+  /// Returns true if it has started a move.
+  bool move_evicted_replica(ReplicaSetPlan& plan, Instant now);
+
   NodeContext& node_;
   ArenaId arena_id_;
   const ReplicaMonitor& monitor_;

@@ -9,6 +9,7 @@
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "cluster/cluster_health.hpp"
+#include "cluster/eviction.hpp"
 #include "cluster/simulator_load.hpp"
 #include "roles/sequencer/leadership/replica_monitor.hpp"
 
@@ -146,6 +147,26 @@ bool SimulatorDirectory::is_available(const Simulator& simulator, const Request&
          network_.is_responsive(simulator.node_id);
 }
 
+bool SimulatorDirectory::is_evicted(NodeId node_id) const {
+  return tickarena::is_evicted(cluster_.find_node(node_id));
+}
+
+bool SimulatorDirectory::has_room(const Simulator& simulator, Duration tick_cost) {
+  const double limit = kSimulatorUtilizationMax * simulator.core_count;
+  return simulator.used_core_count + simulator.unreported_core_count +
+             std::min(get_replica_core_count(tick_cost), limit / 2) <=
+         limit;
+}
+
+std::optional<NodeId> SimulatorDirectory::find_eviction_target(const Request& request,
+                                                               Instant now) {
+  const std::optional<NodeId> node_id = find_simulator(request, now);
+  return node_id && !is_evicted(*node_id) && !prevents_frames(simulators_.at(*node_id), request) &&
+                 has_room(simulators_.at(*node_id), request.tick_cost)
+             ? node_id
+             : std::nullopt;
+}
+
 bool SimulatorDirectory::has_room_for_rebuild(const Request& request, NodeId lost_id) const {
   const auto lost = simulators_.find(lost_id);
   const uint64_t cpu_set_id = lost == simulators_.end() ? 0 : lost->second.cpu_set_id;
@@ -155,10 +176,7 @@ bool SimulatorDirectory::has_room_for_rebuild(const Request& request, NodeId los
            const Simulator& simulator = entry.second;
            return is_available(simulator, request) &&
                   ((cpu_set_id != 0 && simulator.cpu_set_id == cpu_set_id) ||
-                   simulator.used_core_count + simulator.unreported_core_count +
-                           std::min(get_replica_core_count(request.tick_cost),
-                                    kSimulatorUtilizationMax * simulator.core_count / 2) <=
-                       kSimulatorUtilizationMax * simulator.core_count);
+                   has_room(simulator, request.tick_cost));
          });
 }
 
@@ -177,7 +195,7 @@ double SimulatorDirectory::get_distance_penalty(const Simulator& simulator,
 
 std::optional<NodeId> SimulatorDirectory::find_simulator(const Request& request, Instant now) {
   std::optional<NodeId> best_node_id;
-  std::tuple<bool, bool, bool, bool, double> best_rank;
+  std::tuple<bool, bool, bool, bool, bool, double> best_rank;
   for (const auto& [node_id, simulator] : simulators_) {
     const bool is_last_resort = is_excluded(simulator, now);
     if ((is_last_resort && !request.allows_excluded) || !is_available(simulator, request)) {
@@ -192,7 +210,7 @@ std::optional<NodeId> SimulatorDirectory::find_simulator(const Request& request,
                                    random_.draw_fraction() * kPlacementCoreCountMin / 4;
     const std::tuple rank(
         is_last_resort, node_id == request.avoided_node_id, prevents_frames(simulator, request),
-        shares_zone(simulator, request.occupied_node_ids),
+        is_evicted(node_id), shares_zone(simulator, request.occupied_node_ids),
         used_core_count / simulator.core_count + get_distance_penalty(simulator, request.arena_id));
     if (!best_node_id || rank < best_rank) {
       best_node_id = node_id;
@@ -247,7 +265,7 @@ std::optional<NodeId> SimulatorDirectory::draw_move_target(const Request& reques
   uint64_t candidate_count = 0;
   for (const auto& [node_id, simulator] : simulators_) {
     if (node_id != source_id && is_available(simulator, request) && !is_excluded(simulator, now) &&
-        !prevents_frames(simulator, request) &&
+        !prevents_frames(simulator, request) && !is_evicted(node_id) &&
         (!stays_near || get_distance_penalty(simulator, request.arena_id) == 0) &&
         random_.draw_below(++candidate_count) == 0) {
       target = &simulator;

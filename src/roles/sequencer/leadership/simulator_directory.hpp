@@ -42,6 +42,9 @@ class SimulatorDirectory {
   /// hosted, or shares that node's cores.
   [[nodiscard]] bool has_room_for_rebuild(const Request& request, NodeId lost_id) const;
   [[nodiscard]] bool is_draining(NodeId node_id) const { return cluster_.is_draining(node_id); }
+  [[nodiscard]] bool is_evicted(NodeId node_id) const;
+  /// Returns a simulator for a replica that leaves an evicted one, if a healthy one has room.
+  [[nodiscard]] std::optional<NodeId> find_eviction_target(const Request& request, Instant now);
   /// Returns true if the maps show that no router reaches `node_id`, while routers reach two other
   /// simulators. An arena with two replicas on such nodes delivers no frames.
   [[nodiscard]] bool is_unreachable(NodeId node_id) const;
@@ -84,6 +87,7 @@ class SimulatorDirectory {
   /// Returns true if `simulator` and one of `request.occupied_node_ids` are both unreachable.
   [[nodiscard]] bool prevents_frames(const Simulator& simulator, const Request& request) const;
   [[nodiscard]] bool is_available(const Simulator& simulator, const Request& request) const;
+  [[nodiscard]] static bool has_room(const Simulator& simulator, Duration tick_cost);
   [[nodiscard]] bool is_excluded(const Simulator& simulator, Instant now) const;
   [[nodiscard]] bool shares_zone(const Simulator& simulator,
                                  std::span<const NodeId> node_ids) const;

@@ -1,0 +1,217 @@
+#include "roles/controller/outlier_detector.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.hpp"
+#include "cluster/eviction.hpp"
+
+namespace tickarena {
+namespace {
+
+/// An outlier exceeds one of these thresholds, and kMedianFactor times its peers' median.
+constexpr float kStallShareMax = 0.27F;
+constexpr float kLossShareMax = 0.025F;
+constexpr float kOutageCountMax = 2;
+constexpr float kMedianFactor = 3;
+/// Above this, the hypervisor counts as the cause of the stalls.
+constexpr float kStolenShareMax = 0.15F;
+
+/// Also the time in which the peers can report a stall that they shared.
+constexpr Duration kComparisonInterval = 40ms;
+constexpr Duration kExpiryCheckInterval = 500ms;
+constexpr Duration kHealthReportLifetime = 2s;
+constexpr uint32_t kReturnDoublingsMax = 6;
+/// After this long without symptoms, an eviction is no relapse.
+constexpr Duration kRelapseWindow = 10min;
+
+void end_eviction(NodeId node_id, pb::Eviction& eviction) {
+  record_coverage("controller.eviction_ended");
+  spdlog::info("node_id={} is no longer evicted", node_id);
+  eviction.clear_reason();
+}
+
+}  // namespace
+
+void OutlierDetector::adopt_evictions(const pb::ClusterMap& map, Instant now) {
+  for (const pb::NodeEntry& node : map.nodes()) {
+    if (const NodeId node_id{node.description().node_id()};
+        node.has_eviction() || nodes_.contains(node_id)) {
+      nodes_[node_id].eviction = node.eviction();
+      nodes_[node_id].impaired_at = now;
+      deadline_ = now + kComparisonInterval;
+    }
+  }
+}
+
+void OutlierDetector::record_report(NodeId node_id, const pb::HealthReport& report, Instant now) {
+  nodes_[node_id].report = report;
+  nodes_[node_id].reported_at = now;
+  deadline_ = std::min(deadline_, now + kComparisonInterval / 2);
+}
+
+void OutlierDetector::record_disconnection(const pb::NodeEntry& node, Instant now) {
+  if (!node.is_draining()) {
+    nodes_[{node.description().node_id()}].disconnections.add_outage(now);
+    deadline_ = std::min(deadline_, now + kExpiryCheckInterval);
+  }
+}
+
+void OutlierDetector::write_eviction(pb::NodeEntry& node) const {
+  if (const auto health = nodes_.find({node.description().node_id()});
+      health != nodes_.end() && health->second.eviction.count() > 0) {
+    *node.mutable_eviction() = health->second.eviction;
+  }
+}
+
+bool OutlierDetector::update_evictions(const pb::ClusterMap& map, Instant now) {
+  deadline_ = nodes_.empty() ? kNever : now + kExpiryCheckInterval;
+  std::map<pb::NodeRole, Nodes> roles;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    if (node.is_alive() && !node.is_draining()) {
+      roles[node.description().role()].push_back(&node);
+    }
+  }
+  bool has_changed = false;
+  for (const auto& [role, nodes] : roles) {
+    has_changed |= update_role(nodes, now);
+  }
+  return expire_evictions(now) || has_changed;
+}
+
+OutlierDetector::Symptoms OutlierDetector::get_symptoms(const pb::NodeEntry& node,
+                                                        Instant now) const {
+  const auto entry = nodes_.find({node.description().node_id()});
+  if (entry == nodes_.end()) {
+    return {};
+  }
+  const NodeHealth& health = entry->second;
+  const pb::HealthReport& report = health.reported_at > now - kHealthReportLifetime
+                                       ? health.report
+                                       : pb::HealthReport::default_instance();
+  return {report.stall_share(), report.loss_share(),
+          static_cast<float>(
+              std::max(report.outage_count(), health.disconnections.count_outages(now)))};
+}
+
+pb::EvictionReason OutlierDetector::find_reason(const Symptoms& symptoms, const Symptoms& median) {
+  if (symptoms.stall_share > std::max(kStallShareMax, kMedianFactor * median.stall_share)) {
+    return pb::EVICTION_REASON_STALLS;
+  }
+  if (symptoms.loss_share > std::max(kLossShareMax, kMedianFactor * median.loss_share)) {
+    return pb::EVICTION_REASON_PACKET_LOSS;
+  }
+  return symptoms.outage_count > std::max(kOutageCountMax, kMedianFactor * median.outage_count)
+             ? pb::EVICTION_REASON_FLAPPING
+             : pb::EVICTION_REASON_NONE;
+}
+
+bool OutlierDetector::update_role(const Nodes& nodes, Instant now) {
+  std::vector<Symptoms> all_symptoms;
+  std::map<uint64_t, size_t> cpu_set_sizes;
+  size_t evicted_count = 0;
+  for (const pb::NodeEntry* node : nodes) {
+    all_symptoms.push_back(get_symptoms(*node, now));
+    ++cpu_set_sizes[node->load().cpu_set_id()];
+    const auto health = nodes_.find({node->description().node_id()});
+    evicted_count +=
+        health != nodes_.end() && health->second.eviction.reason() != pb::EVICTION_REASON_NONE ? 1
+                                                                                               : 0;
+  }
+  // The lower median of all nodes is the upper median of an outlier's peers.
+  Symptoms median;
+  for (const auto field :
+       {&Symptoms::stall_share, &Symptoms::loss_share, &Symptoms::outage_count}) {
+    const auto middle = all_symptoms.begin() + (std::ssize(all_symptoms) - 1) / 2;
+    std::ranges::nth_element(all_symptoms, middle, {}, field);
+    median.*field = (*middle).*field;
+  }
+  // A third is one of three zones.
+  const size_t evicted_count_max = std::min((nodes.size() + 2) / 3, nodes.size() - 1);
+  bool has_changed = false;
+  for (; evicted_count > evicted_count_max; --evicted_count) {
+    has_changed |= end_oldest_eviction(nodes, kNever);
+  }
+
+  for (const pb::NodeEntry* node : nodes) {
+    const auto entry = nodes_.find({node->description().node_id()});
+    if (entry == nodes_.end()) {
+      continue;
+    }
+    auto& [node_id, health] = *entry;
+    Symptoms symptoms = get_symptoms(*node, now);
+    const bool is_cpu_stolen = health.report.stolen_share() > kStolenShareMax;
+    // Work that moves to a peer on the same cores would wait for them too.
+    if (const uint64_t cpu_set_id = node->load().cpu_set_id();
+        cpu_set_id != 0 && 2 * cpu_set_sizes[cpu_set_id] > nodes.size()) {
+      symptoms.stall_share = std::min(
+          symptoms.stall_share, health.report.suspension_share() - health.report.stolen_share());
+    }
+    if (find_reason(symptoms, {}) != pb::EVICTION_REASON_NONE) {
+      health.impaired_at = now;
+    }
+    const pb::EvictionReason reason = find_reason(symptoms, median);
+    health.outlier_since =
+        reason == pb::EVICTION_REASON_NONE ? kNever : std::min(health.outlier_since, now);
+    if (reason == pb::EVICTION_REASON_NONE ||
+        health.eviction.reason() != pb::EVICTION_REASON_NONE) {
+      continue;
+    }
+    if (now - health.outlier_since < kComparisonInterval) {
+      deadline_ = std::min(deadline_, health.outlier_since + kComparisonInterval);
+    } else if (evicted_count < evicted_count_max ||
+               end_oldest_eviction(nodes, now - kHealthReportLifetime)) {
+      evicted_count = std::min(evicted_count + 1, evicted_count_max);
+      has_changed = true;
+      health.eviction.set_reason(reason == pb::EVICTION_REASON_STALLS && is_cpu_stolen
+                                     ? pb::EVICTION_REASON_STOLEN_CPU
+                                     : reason);
+      health.eviction.set_count(health.eviction.count() + 1);
+      record_coverage("controller.eviction");
+      spdlog::warn("evicting node_id={} for reason={}: {}", node_id,
+                   get_reason_name(health.eviction.reason()), health.report.ShortDebugString());
+    }
+  }
+  return has_changed;
+}
+
+bool OutlierDetector::end_oldest_eviction(const Nodes& nodes, Instant time) {
+  auto oldest = nodes_.end();
+  for (const pb::NodeEntry* node : nodes) {
+    const auto entry = nodes_.find({node->description().node_id()});
+    if (entry != nodes_.end() && entry->second.eviction.reason() != pb::EVICTION_REASON_NONE &&
+        entry->second.impaired_at < time) {
+      oldest = entry;
+      time = entry->second.impaired_at;
+    }
+  }
+  if (oldest != nodes_.end()) {
+    end_eviction(oldest->first, oldest->second.eviction);
+  }
+  return oldest != nodes_.end();
+}
+
+bool OutlierDetector::expire_evictions(Instant now) {
+  bool has_changed = false;
+  for (auto& [node_id, health] : nodes_) {
+    pb::Eviction& eviction = health.eviction;
+    if (eviction.reason() != pb::EVICTION_REASON_NONE &&
+        health.impaired_at <=
+            now - kReturnDelayMin * (1 << std::min(eviction.count() - 1, kReturnDoublingsMax))) {
+      end_eviction(node_id, eviction);
+      has_changed = true;
+    } else if (eviction.count() > 0 && health.impaired_at <= now - kRelapseWindow) {
+      eviction.Clear();
+      has_changed = true;
+    }
+  }
+  std::erase_if(nodes_, [&](const auto& entry) {
+    const NodeHealth& health = entry.second;
+    return health.eviction.count() == 0 && health.reported_at <= now - kHealthReportLifetime &&
+           health.disconnections.count_outages(now) == 0;
+  });
+  return has_changed;
+}
+
+}  // namespace tickarena
