@@ -62,7 +62,7 @@ class Participant(WorldView, Generic[_Outcome]):
 
     @property
     def status(self) -> str:
-        """connecting, full, live, stale, paused (no quorum), overloaded, suspended or closed."""
+        """connecting, full, waiting, live, stale, paused, overloaded, suspended or closed."""
         return self._connection.get_status()
 
     @property

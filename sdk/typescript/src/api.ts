@@ -33,7 +33,15 @@ export interface ArenaSummary {
   /** Seconds since 1970. */
   createdAt: number;
   /** "imported" is a read-only arena that holds one imported experiment. */
-  state: "starting" | "live" | "overloaded" | "paused" | "hibernated" | "suspended" | "imported";
+  state:
+    | "waiting"
+    | "starting"
+    | "live"
+    | "overloaded"
+    | "paused"
+    | "hibernated"
+    | "suspended"
+    | "imported";
   keepsRunning: boolean;
   tick: number;
 }

@@ -9,7 +9,15 @@ export type Role = "spectator" | "student" | "teacher" | "admin";
  * that the arena has lost its quorum; for a teacher's pause see `ArenaProperties.isPaused`.
  */
 export type ArenaStatus =
-  "connecting" | "full" | "live" | "stale" | "paused" | "overloaded" | "suspended" | "closed";
+  | "connecting"
+  | "full"
+  | "waiting"
+  | "live"
+  | "stale"
+  | "paused"
+  | "overloaded"
+  | "suspended"
+  | "closed";
 
 export interface Vector {
   x: number;
