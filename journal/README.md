@@ -63,6 +63,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [energy-reserve](energy-reserve.md): bounding the work of position corrections.
 - [joint-projection](joint-projection.md): closing overloaded joints in the step in which they open.
 - [frozen-engines](frozen-engines.md): a replay-only copy of engine versions 1 to 3, and runs that exhaust each budget.
+- [matches](matches.md): rules as hashed world state, their frames, their cost, and tests that need no idle machine.
 - [world-version-4](world-version-4.md): the drag command, the scene's body ids and lasting starts.
 - [frame-codec](frame-codec.md): predicted, range-coded frames.
 - [rover-sensors](rover-sensors.md): exact sensor readings beside the frames.

@@ -1,2 +1,2 @@
-add_executable(tick_cost main.cpp)
+add_executable(tick_cost main.cpp team_event.cpp)
 target_link_libraries(tick_cost PRIVATE tickarena::physics_bench tickarena::replica_bench)

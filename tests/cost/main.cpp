@@ -2,7 +2,7 @@
 //
 // `prepare` warms up at full speed and writes the state. `measure` continues it under callgrind,
 // which counts run_counted_ticks(), and prints the number of those ticks. CASE is a scene of the
-// physics benchmark, or `classroom_tick`.
+// physics benchmark, `classroom_tick`, `match_tick`, or the same without rules, `no_match_tick`.
 
 #include <fmt/core.h>
 
@@ -18,6 +18,7 @@
 #include "simulation/replay/logged_ticks.hpp"
 #include "simulation/scene/generators.hpp"
 #include "simulation/world/frame_producer.hpp"
+#include "team_event.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -27,6 +28,8 @@ constexpr uint32_t kCountedStepCount = 30;
 /// The cost of one classroom depends on the joints that its students happen to create.
 constexpr uint32_t kClassroomCount = 12;
 constexpr uint32_t kCountedTicksPerClassroom = 30;
+constexpr uint32_t kEventWarmupTickCount = 180;
+constexpr uint32_t kCountedEventTickCount = 120;
 
 /// Tick 0 is not counted, because it allocates the scratch memory.
 [[gnu::noinline]] void run_counted_ticks(uint32_t tick_count,
@@ -115,22 +118,72 @@ uint32_t measure_classrooms(ByteView state) {
   return kClassroomCount * kCountedTicksPerClassroom;
 }
 
+/// Also checks that the match changes no pose, and adds at most 10% to the bytes of the frames.
+Bytes prepare_team_event(bool has_match) {
+  constexpr uint32_t kTickCount = kEventWarmupTickCount + 1 + kCountedEventTickCount;
+  Bytes state;
+  std::array<size_t, 2> frame_byte_counts{};
+  std::array<uint64_t, 2> engine_hashes{};
+  for (const bool is_match : {false, true}) {
+    const pb::HistoryPage history = generate_team_event(is_match, kTickCount);
+    FrameProducer replica = FrameProducer::create(history.scene()).value();
+    std::vector<world::TickCommand> commands;
+    Bytes frame;
+    for (const pb::LoggedTick& tick : history.ticks()) {
+      convert_commands(tick.commands(), commands);
+      replica.run_tick(commands, frame);
+      frame_byte_counts[is_match] += tick.tick() > kEventWarmupTickCount ? frame.size() : 0;
+      if (tick.tick() == kEventWarmupTickCount && is_match == has_match) {
+        ByteWriter(state).write_sized_bytes(history.SerializeAsString());
+        state += replica.save();
+      }
+    }
+    engine_hashes[is_match] =
+        replica.get_world().get_engine().find_current_engine()->compute_hash();
+    if (is_match && has_match) {
+      const uint32_t event_count =
+          replica.get_world().find_match()->state.scoreboard.recent_events.back().number;
+      fmt::print(stderr, "match_tick: {} events; frames of {} bytes, or {} without rules\n",
+                 event_count, frame_byte_counts[1], frame_byte_counts[0]);
+      TICKARENA_ASSERT(event_count > 10);
+    }
+  }
+  TICKARENA_ASSERT_EQ(engine_hashes[0], engine_hashes[1]);
+  TICKARENA_ASSERT(10 * frame_byte_counts[1] <= 11 * frame_byte_counts[0]);
+  return state;
+}
+
+uint32_t measure_team_event(ByteView state) {
+  ByteReader reader(state);
+  pb::HistoryPage history;
+  TICKARENA_ASSERT(history.ParseFromString(Bytes(reader.read_sized_bytes())));
+  FrameProducer replica = FrameProducer::load(reader.get_remaining()).value();
+  const auto run_tick = make_ticker(history, replica);
+  run_tick(0);
+  run_counted_ticks(kCountedEventTickCount, run_tick);
+  return kCountedEventTickCount;
+}
+
 Result<void> run_command(const std::vector<std::string>& arguments) {
   if (arguments.size() != 2 || (arguments[0] != "prepare" && arguments[0] != "measure")) {
     return make_error(ErrorCode::kInvalidArgument, "expected prepare|measure CASE");
   }
   const std::string& name = arguments[1];
   const bool is_scene = std::ranges::count(kPhysicsSceneNames, name) != 0;
-  if (!is_scene && name != "classroom_tick") {
+  const bool is_team_event = name == "match_tick" || name == "no_match_tick";
+  if (!is_scene && !is_team_event && name != "classroom_tick") {
     return make_error(ErrorCode::kInvalidArgument, "case={} is unknown", name);
   }
   TICKARENA_RETURN_IF_ERROR(physics::select_instruction_set("AVX2"));
   if (arguments[0] == "prepare") {
-    std::cout << (is_scene ? prepare_scene(BenchmarkScene(name)) : prepare_classrooms());
+    std::cout << (is_scene        ? prepare_scene(BenchmarkScene(name))
+                  : is_team_event ? prepare_team_event(name == "match_tick")
+                                  : prepare_classrooms());
   } else {
     const Bytes state(std::istreambuf_iterator<char>(std::cin), {});
-    fmt::print("{}\n",
-               is_scene ? measure_scene(BenchmarkScene(name), state) : measure_classrooms(state));
+    fmt::print("{}\n", is_scene        ? measure_scene(BenchmarkScene(name), state)
+                       : is_team_event ? measure_team_event(state)
+                                       : measure_classrooms(state));
   }
   return {};
 }

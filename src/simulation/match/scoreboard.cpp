@@ -88,9 +88,12 @@ uint32_t Scoreboard::get_clock(uint64_t step_count) const {
                                          : status.end_clock;
 }
 
-uint64_t Scoreboard::compute_hash() const {
-  uint64_t hash = hash_elements<Player>(players, 0);
-  hash = hash_elements<RoundStatus>({&status, 1}, hash);
+uint64_t Scoreboard::compute_player_hash() const {
+  return hash_elements<Player>(players, 0);
+}
+
+uint64_t Scoreboard::compute_hash(uint64_t player_hash) const {
+  uint64_t hash = hash_elements<RoundStatus>({&status, 1}, player_hash);
   hash = hash_elements<Counters>(team_counters, hash);
   return hash_elements<Event>(recent_events, hash);
 }
@@ -108,7 +111,7 @@ Scoreboard read_scoreboard(ByteReader& reader, const Definition& definition) {
   return scoreboard;
 }
 
-void encode_sections(const Scoreboard& scoreboard,
+void encode_sections(const Scoreboard& scoreboard, bool includes_players,
                      const std::function<void(uint8_t, Bytes)>& add_section) {
   const auto add_list = [&](const auto& elements, uint8_t first_id, size_t section_count,
                             auto get_key) {
@@ -125,8 +128,10 @@ void encode_sections(const Scoreboard& scoreboard,
   add_section(kTeamSectionId, append_value({}, scoreboard.team_counters));
   add_list(scoreboard.recent_events, kFirstEventSectionId, kRecentEventCountMax,
            [](const Event& event) { return event.number; });
-  add_list(scoreboard.players, kFirstPlayerSectionId, kPlayerSectionCount,
-           [](const Player& player) { return player.id.value; });
+  if (includes_players) {
+    add_list(scoreboard.players, kFirstPlayerSectionId, kPlayerSectionCount,
+             [](const Player& player) { return player.id.value; });
+  }
 }
 
 std::optional<ViewedMatch> decode_sections(const std::function<ByteView(uint8_t)>& get_section) {

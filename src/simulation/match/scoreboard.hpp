@@ -86,7 +86,10 @@ struct Scoreboard {
   [[nodiscard]] Player* find_player(ParticipantId id);
   /// Returns the steps that the round has run when the world has made `step_count` steps.
   [[nodiscard]] uint32_t get_clock(uint64_t step_count) const;
-  [[nodiscard]] uint64_t compute_hash() const;
+  [[nodiscard]] uint64_t compute_hash() const { return compute_hash(compute_player_hash()); }
+  [[nodiscard]] uint64_t compute_player_hash() const;
+  /// `player_hash` is the result of compute_player_hash().
+  [[nodiscard]] uint64_t compute_hash(uint64_t player_hash) const;
   bool operator==(const Scoreboard&) const = default;
 };
 
@@ -100,7 +103,7 @@ inline constexpr uint8_t kDefinitionSectionId = 2;
 /// Calls `add_section` with the id and bytes of each extension section of `scoreboard`, empty ones
 /// included. Players and events are spread over many sections, because a frame repeats a changed
 /// section in full.
-void encode_sections(const Scoreboard& scoreboard,
+void encode_sections(const Scoreboard& scoreboard, bool includes_players,
                      const std::function<void(uint8_t, Bytes)>& add_section);
 
 struct ViewedMatch {

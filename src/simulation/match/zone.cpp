@@ -62,15 +62,26 @@ Result<void> validate_zone(const Zone& zone) {
 }
 
 bool contains_point(const Zone& zone, Vector2 point) {
+  uint32_t segment_hint = 0;
+  return contains_point(zone, point, segment_hint);
+}
+
+bool contains_point(const Zone& zone, Vector2 point, uint32_t& segment_hint) {
+  const std::vector<Vector2>& points = zone.points;
   if (zone.radius == 0) {
-    return is_in_polygon(zone.points, point);
+    return is_in_polygon(points, point);
   }
-  Vector2 start = zone.points.front();
-  for (const Vector2 end : zone.points) {
-    if (is_near_segment(start, end, zone.radius, point)) {
+  if (points.size() == 1) {
+    return is_near_segment(points[0], points[0], zone.radius, point);
+  }
+  const auto segment_count = static_cast<uint32_t>(points.size() - 1);
+  uint32_t index = segment_hint % segment_count;
+  for (uint32_t count = 0; count < segment_count; ++count) {
+    if (is_near_segment(points[index], points[index + 1], zone.radius, point)) {
+      segment_hint = index;
       return true;
     }
-    start = end;
+    index = index + 1 == segment_count ? 0 : index + 1;
   }
   return false;
 }

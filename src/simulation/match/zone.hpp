@@ -32,6 +32,9 @@ struct Zone {
 
 /// `zone` must be valid, and each coordinate of `point` within 1,000 m.
 [[nodiscard]] bool contains_point(const Zone& zone, physics::Vector2 point);
+/// The same, but a line's search starts at segment `segment_hint`, which may have any value, and
+/// stores the segment that it finds. So a body that follows a long line costs one test.
+[[nodiscard]] bool contains_point(const Zone& zone, physics::Vector2 point, uint32_t& segment_hint);
 
 /// Returns the last colored zone that contains `point`, or null.
 [[nodiscard]] const Zone* find_visible_zone(std::span<const Zone> zones, physics::Vector2 point);

@@ -19,7 +19,8 @@ inline void append_match_extensions(const MatchReference& reference, bool is_com
     add_section(match::kDefinitionSectionId, std::move(data));
   }
   if (is_complete || reference.state.has_scoreboard_changed) {
-    match::encode_sections(reference.state.scoreboard, add_section);
+    match::encode_sections(reference.state.scoreboard,
+                           is_complete || reference.state.has_player_changed, add_section);
   }
 }
 

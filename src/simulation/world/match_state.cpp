@@ -33,7 +33,9 @@ void inherit_players(match::Scoreboard& scoreboard) {
 }  // namespace
 
 uint64_t update_match_hash(MatchState& state) {
-  uint64_t hash = state.scoreboard.compute_hash();
+  const uint64_t player_hash = state.scoreboard.compute_player_hash();
+  state.has_player_changed = std::exchange(state.player_hash, player_hash) != player_hash;
+  uint64_t hash = state.scoreboard.compute_hash(player_hash);
   state.has_scoreboard_changed = std::exchange(state.scoreboard_hash, hash) != hash;
   hash += state.past_rounds_hash;
   visit_maps(state, [&](const auto& map) { hash = hash_bytes(map.get_bytes(), hash); });

@@ -24,6 +24,8 @@ struct TrackedBody {
   physics::Vector2 position;
   /// The watched zones that contain `position`.
   uint32_t occupied_zones = 0;
+  /// See match::contains_point(). It decides no result.
+  uint32_t segment_hint = 0;
 
   bool operator==(const TrackedBody&) const = default;
 };
@@ -66,6 +68,9 @@ struct MatchState {
   /// The hash of `scoreboard` after the last tick, and whether that tick changed it.
   uint64_t scoreboard_hash = 0;
   bool has_scoreboard_changed = true;
+  /// The same for its players alone.
+  uint64_t player_hash = 0;
+  bool has_player_changed = true;
 };
 
 /// An optional MatchState that costs a world without one only a pointer.
@@ -87,7 +92,7 @@ struct MatchReference {
 
 struct WorldState;
 
-/// Also updates `scoreboard_hash` and `has_scoreboard_changed`.
+/// Also updates the hashes in `state`, and their flags.
 [[nodiscard]] uint64_t update_match_hash(MatchState& state);
 void write_match_state(ByteWriter& writer, const MatchState& state);
 /// Accepts untrusted bytes. The caller also checks the world with is_valid_match_state().

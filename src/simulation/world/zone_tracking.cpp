@@ -17,11 +17,11 @@ physics::Vector2 get_tracked_position(const physics::Engine& engine, physics::Bo
 }
 
 uint32_t find_zones(const match::Definition& definition, uint32_t candidates,
-                    physics::Vector2 position) {
+                    physics::Vector2 position, uint32_t& segment_hint) {
   uint32_t zones = 0;
   for (; candidates != 0; candidates &= candidates - 1) {
     const int index = std::countr_zero(candidates);
-    zones |= uint32_t{contains_point(definition.zones[index], position)} << index;
+    zones |= uint32_t{contains_point(definition.zones[index], position, segment_hint)} << index;
   }
   return zones;
 }
@@ -68,7 +68,8 @@ void reset_zones(BodyId body_id, WorldState& state) {
   }
   TrackedBody body = state.match->bodies.get_value(body_id);
   body.position = get_tracked_position(state.engine, body.index);
-  body.occupied_zones = find_zones(*state.scene->match, body.watched_zones, body.position);
+  body.occupied_zones =
+      find_zones(*state.scene->match, body.watched_zones, body.position, body.segment_hint);
   state.match->bodies.assign(body_id, body);
   update_entry_clocks(body_id, body, body.watched_zones, state);
 }
@@ -86,14 +87,16 @@ std::vector<ZoneCrossing> update_zones(WorldState& state) {
       continue;
     }
     const uint32_t previous_zones = body.occupied_zones;
-    body.occupied_zones = find_zones(definition, body.watched_zones, body.position);
+    body.occupied_zones =
+        find_zones(definition, body.watched_zones, body.position, body.segment_hint);
     uint32_t visited_zones = previous_zones | body.occupied_zones;
     const physics::Vector2 path = body.position - start;
     const int64_t sample_count = std::max(std::abs(path.x), std::abs(path.y)) / kSampleSpacing + 1;
     for (int64_t index = 1; index < sample_count; ++index) {
       const physics::Vector2 offset{physics::narrow(path.x * index / sample_count),
                                     physics::narrow(path.y * index / sample_count)};
-      visited_zones |= find_zones(definition, body.watched_zones & ~visited_zones, start + offset);
+      visited_zones |= find_zones(definition, body.watched_zones & ~visited_zones, start + offset,
+                                  body.segment_hint);
     }
     const ZoneCrossing crossing{body_id, visited_zones & ~previous_zones,
                                 visited_zones & ~body.occupied_zones};

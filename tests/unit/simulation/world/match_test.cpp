@@ -303,6 +303,12 @@ TEST(Zone, ContainsItsEdgesAndNothingBeyond) {
   EXPECT_TRUE(contains_point(line, to_fixed(-250, -250.7)));
   EXPECT_FALSE(contains_point(line, to_fixed(-250, -250.71)));
   EXPECT_FALSE(contains_point(line, to_fixed(500.4, 0.4)));
+  for (const uint32_t initial_hint : {0U, 1U, 2U, UINT32_MAX}) {
+    uint32_t hint = initial_hint;
+    EXPECT_FALSE(contains_point(line, to_fixed(250, 1), hint));
+    EXPECT_TRUE(contains_point(line, to_fixed(-250, -250), hint) && hint == 0);
+    EXPECT_TRUE(contains_point(line, to_fixed(250, 0), hint) && hint == 1);
+  }
   const match::Zone triangle{.points = {{}, to_fixed(2, 0), to_fixed(0, 2)}};
   EXPECT_TRUE(contains_point(triangle, to_fixed(1, 1)));
   EXPECT_FALSE(contains_point(triangle, to_fixed(1, 1.00001)));
