@@ -9,6 +9,7 @@ from tickarena import Api, join_arena, load_replay
 
 SCENE = {
     "linear_damping": 2,
+    "permissions": {"is_drive_only": True},
     "bodies": [{"size": [0.5, 0.5], "position": [0.8, 0], "tags": ["crate"]}],
     "match": {
         "countdown_s": 0,
@@ -39,6 +40,7 @@ arena_id = api.create_arena("Python", SCENE).id
 teacher_link = api.create_link(arena_id, "teacher").url
 student_link = api.create_link(arena_id, "student", team="Blue").url
 with join_arena(teacher_link) as teacher, join_arena(student_link, name="Ada") as student:
+    assert student.is_drive_only()
     assert student.get_match()["gripper_reach"] > 0
     assert student.get_floor_colors() == ["#ffffff", None]
     assert teacher.start_round().result().status == "applied"

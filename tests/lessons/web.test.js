@@ -61,7 +61,7 @@ describe("matches in Chromium", { concurrency: true }, () => {
       const scoreboard = await waitForPhase(teacher, "finished");
       checkResult(scoreboard);
       await page.getByLabel("Output").getByText("The round is over").waitFor();
-      await waitForOverlay(page, /(Red|Rover 1|Ada) wins/);
+      await waitForOverlay(page, /(Red|Rover \d+) wins/);
       assert.deepEqual(await page.evaluate(() => arena.getScoreboard()), scoreboard);
       await saveScreenshot(page, `lessons/${kind}`);
     });
@@ -95,6 +95,8 @@ test("a teacher runs a match for an audience on a phone", async (t) => {
   const dialog = teacher.getByRole("dialog");
   await clickButton(dialog.getByRole("listitem").filter({ hasText: name }), "+1");
   await dialog.getByText("Team score 1").waitFor();
+  const csv = await readFile(await downloadWithButton(teacher, "Download CSV"), "utf8");
+  assert.match(csv, /\r\n1,player,1,"Blue",\d+,"'=<b>Ada<\/b>",playing,,1\r\n$/);
   await clickButton(dialog, "Close");
   await waitForOverlay(spectator, /Blue wins.*Rover \d+ \+1/s);
   assert.ok(!(await spectator.content()).includes("Ada"));
@@ -105,10 +107,15 @@ test("a teacher runs a match for an audience on a phone", async (t) => {
   await clickButton(dialog, "Hide");
   await waitForOverlay(spectator, /Rover \d+ \+1/);
   await clickButton(dialog, "Close");
-  const csv = await readFile(await downloadWithButton(teacher, "Results as CSV"), "utf8");
-  assert.match(csv, /\r\n1,player,1,"Blue",\d+,"'=<b>Ada<\/b>",playing,,1\r\n$/);
 
-  const replayPage = await openWithButton(teacher, "Replay the last minutes");
+  await clickButton(teacher, "Reset");
+  await waitForOverlay(teacher, "Lobby");
+  await clickButton(teacher, "Teams…");
+  await clickButton(dialog, "To Red");
+  await dialog.getByText("Red: 1").waitFor();
+  await clickButton(dialog, "Close");
+
+  const replayPage = await openWithButton(teacher, "Replay the last minutes…");
   const events = replayPage.locator("#event-list").getByRole("listitem");
   await clickButton(events.filter({ hasText: "Round 1 ended" }), "Show");
   await waitForOverlay(replayPage, "Draw");

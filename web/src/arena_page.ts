@@ -142,7 +142,7 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
     getElement("return-rover").onclick = () => reportOutcome(arena.returnRover());
   }
   const roster = startPanels(link, arena, cameraControls);
-  const matchDisplay = arena.getMatch() && new MatchDisplay(arena, renderer.camera, cameraControls);
+  const matchDisplay = arena.getMatch() && new MatchDisplay(arena, cameraControls);
   const nameSource = roster ?? (matchDisplay && new ApprovedNames(arena));
   if (link.followedId) {
     cameraControls.followRover(link.followedId);

@@ -28,6 +28,9 @@ export class CameraControls {
   private readonly camera: Camera;
   /** The pressed pointers, in screen coordinates. */
   private readonly pointers = new Map<number, Vector>();
+  private readonly toolbars = ["tools", "camera-controls", "match-score", "timeline"].map((id) =>
+    getElement(id),
+  );
   private handler?: GestureHandler;
   private isHandlerActive = false;
   private isClick = false;
@@ -72,7 +75,7 @@ export class CameraControls {
     const hasRover = rovers.has(this.view.participantId ?? 0);
     const properties = this.view.getProperties();
     if (this.isFitted && properties) {
-      this.camera.fitRectangle(properties.boundsMin, properties.boundsMax);
+      this.camera.fitRectangle(properties.boundsMin, properties.boundsMax, this.toolbars);
     }
     if (this.isFirstFrame && hasRover && this.camera.scale < FOLLOW_PIXELS_PER_METER_MIN) {
       this.followRover(this.view.participantId);

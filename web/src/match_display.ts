@@ -3,14 +3,18 @@ import type { CameraControls } from "./camera_controls";
 import { createButton, createRow, showRows } from "./controls";
 import { createElement, getElement, setText } from "./dom";
 import "./match.css";
-import type { Camera } from "./render/camera";
 
 export type Names = ReadonlyMap<number, string>;
 
 const EVENT_COUNT_MAX = 3;
 /** The search finds the others. */
 const LISTED_PLAYER_COUNT_MAX = 10;
-const SCORE_BAR_HEIGHT_PX = 56;
+const STATUS_NOTICES = {
+  playing: "",
+  waiting: "You play in the next round",
+  finished: "You have finished",
+  eliminated: "You are out until the next round",
+};
 
 function formatClock(seconds: number): string {
   return `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
@@ -23,6 +27,12 @@ export function getPlayerName(
   return isInherited
     ? `Rover ${participantId} before the fork`
     : names?.get(participantId ?? 0) || `Rover ${participantId}`;
+}
+
+/** Returns nothing for a waiting player, or if all who played have the same rank. */
+export function formatRank({ rank, status }: PlayerStanding, players: PlayerStanding[]): string {
+  const hasOrder = players.some((player) => player.rank > 1 && player.status !== "waiting");
+  return hasOrder && status !== "waiting" ? `${rank}. ` : "";
 }
 
 export function describePlayer({ score, team, status, timeS }: PlayerStanding): string {
@@ -66,15 +76,13 @@ export class MatchDisplay {
   private readonly search = getElement<HTMLInputElement>("player-search");
 
   constructor(
-    private readonly view: WorldView,
-    camera: Camera,
+    private readonly view: WorldView & { participantId?: number },
     private readonly cameraControls: CameraControls,
   ) {
     const { title, instructions = "" } = view.getMatch() ?? {};
     setText("match-title", title || "Match");
     setText("match-instructions", instructions);
     getElement("match-overlay").hidden = getElement("match-section").hidden = false;
-    camera.topInsetPx = SCORE_BAR_HEIGHT_PX;
     this.search.oninput = () => (this.scoreboard = undefined);
   }
 
@@ -98,8 +106,14 @@ export class MatchDisplay {
     }
   }
 
+  private isOwnPlayer({ participantId, isInherited }: PlayerStanding): boolean {
+    return participantId === this.view.participantId && !isInherited;
+  }
+
   private showScore(scoreboard: Scoreboard): void {
     setText("match-phase", describePhase(scoreboard, this.names));
+    const ownPlayer = scoreboard.players.find((player) => this.isOwnPlayer(player));
+    setText("match-notice", STATUS_NOTICES[ownPlayer?.status ?? "playing"]);
     const teams = this.view.getMatch()?.teams ?? [];
     getElement("match-teams").replaceChildren(
       ...teams.map(({ name, color }, index) => {
@@ -129,17 +143,24 @@ export class MatchDisplay {
   private showRanking({ players }: Scoreboard): void {
     const query = this.search.value.trim().toLowerCase();
     const rows = players
-      .map((player) => ({ ...player, name: getPlayerName(player, this.names) }))
+      .map((player) => ({
+        ...player,
+        name: this.isOwnPlayer(player) ? "You" : getPlayerName(player, this.names),
+        rankText: formatRank(player, players),
+      }))
       .filter(
         ({ name, participantId }) =>
           name.toLowerCase().includes(query) || String(participantId) === query,
       );
-    showRows("match-ranking", rows.slice(0, LISTED_PLAYER_COUNT_MAX), (player) => {
+    const listedRows = rows.filter(
+      (player, index) => index < LISTED_PLAYER_COUNT_MAX || this.isOwnPlayer(player),
+    );
+    showRows("match-ranking", listedRows, (player) => {
       const button = createButton("Follow", () =>
         this.cameraControls.followRover(player.participantId),
       );
       button.hidden = player.isInherited;
-      return createRow(`${player.rank}. ${player.name}`, describePlayer(player), button);
+      return createRow(player.rankText + player.name, describePlayer(player), button);
     });
   }
 }

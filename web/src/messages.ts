@@ -23,7 +23,7 @@ const FAILURE_TEXTS: Record<FailureCode, string> = {
   body_not_found: "That object is already gone.",
   joint_not_found: "That link is already gone.",
   no_rover: "You have no rover in this arena.",
-  not_permitted: "That object is not yours, or the teacher does not allow that.",
+  not_permitted: "The teacher does not allow that.",
   quota_exceeded: "You have reached your limit. Remove some of your objects first.",
   arena_full: "There is no room for more here.",
   spawn_locked: "The teacher has locked spawning.",
@@ -68,13 +68,16 @@ export function reportError(error: unknown): void {
   showToast(describeError(error));
 }
 
-/** Tells the user if the command had no effect. */
-export function reportOutcome(command: Promise<CommandOutcome>): void {
+/** Tells the user if the command had no effect. `failureTexts` has the causes particular to it. */
+export function reportOutcome(
+  command: Promise<CommandOutcome>,
+  failureTexts: Partial<typeof FAILURE_TEXTS> = {},
+): void {
   void command.then((outcome) => {
     if (outcome.status === "refused") {
       showToast(ERROR_TEXTS[outcome.code] ?? outcome.message);
     } else if (outcome.status === "failed") {
-      showToast(FAILURE_TEXTS[outcome.code]);
+      showToast(failureTexts[outcome.code] ?? FAILURE_TEXTS[outcome.code]);
     } else if (outcome.status === "unresolved" && outcome.code) {
       showToast("The arena was restored, so your last action may not have happened.");
     }

@@ -32,9 +32,17 @@ const PUSH_INTERVAL_MS = 80;
 /** Bridges a delayed command, and drops the body soon after the connection is lost. */
 const PUSH_DURATION_TICKS = 30;
 
+/** False while the arena, or the phase of its match, lets this participant only drive. */
+export function canBuild(arena: Arena): boolean {
+  return (
+    arena.role !== "student" || (!arena.isDriveOnly() && arena.getScoreboard()?.canBuild !== false)
+  );
+}
+
 /** Pushes, spawns, links and removes by pointer. */
 export class PointerTools implements GestureHandler {
   private tool: Tool = "push";
+  private isAvailable = true;
   private pointer: Vector = { x: 0, y: 0 };
   /** The body that is being pushed, or the first body of a link with its anchor. */
   private selection?: { bodyId: number; anchor: Vector };
@@ -46,7 +54,7 @@ export class PointerTools implements GestureHandler {
     private readonly camera: Camera,
   ) {
     document.querySelectorAll<HTMLElement>("#tools [data-tool]").forEach((button, index) => {
-      const selectTool = () => this.selectTool(button.dataset.tool as Tool);
+      const selectTool = () => this.isAvailable && this.selectTool(button.dataset.tool as Tool);
       button.onclick = selectTool;
       button.title = `Key ${index + 1}`;
       addShortcutListener(({ code }) => code === `Digit${index + 1}` && selectTool());
@@ -54,7 +62,9 @@ export class PointerTools implements GestureHandler {
     addShortcutListener(({ key }) => key === "Escape" && this.clearSelection());
     setMenuAction(getElement("joint-kind"), () => undefined);
     this.selectTool(this.tool);
+    this.updateAvailability();
     arena.on("tick", () => {
+      this.updateAvailability();
       if (this.tool === "link" && this.selection && !arena.getBody(this.selection.bodyId)) {
         this.clearSelection();
         showToast("The first object is gone. Click two objects to link them.");
@@ -107,6 +117,14 @@ export class PointerTools implements GestureHandler {
     }
   }
 
+  private updateAvailability(): void {
+    if (canBuild(this.arena) !== this.isAvailable) {
+      this.isAvailable = !this.isAvailable;
+      getElement("tools").hidden = !this.isAvailable;
+      this.selectTool(this.isAvailable ? "push" : "pan");
+    }
+  }
+
   private selectTool(tool: Tool): void {
     this.clearSelection();
     this.tool = tool;
@@ -146,7 +164,9 @@ export class PointerTools implements GestureHandler {
         Math.max(-COORDINATE_MAX_M, Math.min(value, COORDINATE_MAX_M)),
       );
       this.draggedBodyId = bodyId;
-      reportOutcome(this.arena.dragBody({ bodyId, x, y, durationTicks: PUSH_DURATION_TICKS }));
+      reportOutcome(this.arena.dragBody({ bodyId, x, y, durationTicks: PUSH_DURATION_TICKS }), {
+        not_permitted: "That object is not yours to push.",
+      });
     }, PUSH_INTERVAL_MS);
   }
 
@@ -165,7 +185,10 @@ export class PointerTools implements GestureHandler {
       [anchorA, anchorB] = [toLocalPoint(first, pivot), toLocalPoint(second, pivot)];
     }
     const bodies = { bodyA: first.id, bodyB: second.id };
-    reportOutcome(this.arena.createJoint({ kind, ...motor, ...bodies, anchorA, anchorB }));
+    reportOutcome(this.arena.createJoint({ kind, ...motor, ...bodies, anchorA, anchorB }), {
+      not_permitted: "One of these objects is not yours to link.",
+      invalid: "A link needs an object that can move, and these two must be closer together.",
+    });
     this.clearSelection();
   }
 
@@ -184,9 +207,13 @@ export class PointerTools implements GestureHandler {
       return isSelectable && getSegmentDistance(point, start, end) < radius;
     });
     if (joint) {
-      reportOutcome(this.arena.removeJoint(joint.id));
+      reportOutcome(this.arena.removeJoint(joint.id), {
+        not_permitted: "That link is not yours to remove.",
+      });
     } else if (body) {
-      reportOutcome(this.arena.removeBody(body.id));
+      reportOutcome(this.arena.removeBody(body.id), {
+        not_permitted: "That object is not yours to remove.",
+      });
     }
   }
 }

@@ -36,7 +36,6 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
   getElement("status-bar").hidden = false;
   showSidePanel("Plots", ["measurement-section", "tick-section", "experiment-section"], true);
   const timeline = new Timeline(replay, link.replayTick ?? 0);
-  renderer.camera.bottomInsetPx = getElement("timeline").offsetHeight;
   const measurements = new MeasurementPanel(replay, `${name}.csv`);
   const experiments = new ExperimentPanel(link, arenaId, (url) => location.assign(url));
   const tickCount = replay.lastTick - replay.firstTick;
@@ -63,8 +62,7 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
     .then(() => replay.getMatch() && showEvents(replay))
     .catch((error: Error) => showStatus(error.message, "bad"));
 
-  const matchDisplay =
-    replay.getMatch() && new MatchDisplay(replay, renderer.camera, cameraControls);
+  const matchDisplay = replay.getMatch() && new MatchDisplay(replay, cameraControls);
   let [table, tableTick] = [replay.getBodyTable(), replay.tick];
   const drawFrame = () => {
     requestAnimationFrame(drawFrame);

@@ -3,7 +3,7 @@ import { copyLink } from "./clipboard";
 import { createButton, createRow, downloadFile, setAction } from "./controls";
 import { createElement, getElement, setText } from "./dom";
 import { makeLink } from "./links";
-import { describePlayer, getPlayerName } from "./match_display";
+import { describePlayer, formatRank, getPlayerName } from "./match_display";
 import { reportOutcome } from "./messages";
 
 const TEAM_PARTICIPANT_LIMIT = 300;
@@ -32,6 +32,8 @@ export class RoundPanel {
       ...(arena.getMatch()?.teams ?? []).map(({ name }) => this.createLinkButton(name)),
     );
     setAction("show-results", async () => this.showResults(await api.getResults(arena.id)));
+    getElement("show-teams").hidden = !arena.getMatch()?.teams.length;
+    setAction("show-teams", () => this.showTeams());
     setAction("show-names", () => this.showNames());
     setAction("download-results", async () =>
       downloadFile(`${arena.name} results.csv`, await api.exportResults(arena.id)),
@@ -49,7 +51,8 @@ export class RoundPanel {
     });
   }
 
-  private openDialog(title: string, note: string, rows: HTMLElement[]): void {
+  private openDialog(title: string, note: string, rows: HTMLElement[], hasRounds = false): void {
+    this.roundSelect.hidden = getElement("download-results").hidden = !hasRounds;
     setText("match-dialog-title", title);
     setText("match-dialog-note", note);
     getElement("match-dialog-rows").replaceChildren(...rows);
@@ -67,7 +70,7 @@ export class RoundPanel {
         (result) => new Option(`Round ${result.round} (${result.phase})`, String(result.round)),
       ),
     );
-    Object.assign(roundSelect, { value: round, hidden: !round });
+    roundSelect.value = String(round);
     roundSelect.onchange = () => this.showResults(results, Number(roundSelect.value));
     const createCorrections = (target: { team?: string; participantId?: number }) =>
       [-1, 1].map((amount) =>
@@ -94,7 +97,7 @@ export class RoundPanel {
         ),
         ...players.map((player) =>
           createRow(
-            `${player.rank}. ${player.name || getPlayerName(player)}`,
+            `${formatRank(player, players)}${player.name || getPlayerName(player)}`,
             describePlayer(player),
             ...(player.isInherited
               ? []
@@ -102,6 +105,41 @@ export class RoundPanel {
           ),
         ),
       ],
+      round !== undefined,
+    );
+  }
+
+  private async showTeams(): Promise<void> {
+    const { api, arena } = this;
+    const names = await api.getParticipantNames(arena.id);
+    const { teams = [], players = [], phase } = arena.getScoreboard() ?? {};
+    const createMove = (participantId: number, team: string) =>
+      createButton(`To ${team}`, async () => {
+        const { tick } = await api.setTeam(arena.id, participantId, team);
+        while (arena.tickInfo.tick < tick) {
+          await arena.waitForTick();
+        }
+        await this.showTeams();
+      });
+    const sizes = teams.map(
+      ({ name }) => `${name}: ${players.filter(({ team }) => team === name).length}`,
+    );
+    this.openDialog(
+      "Teams",
+      phase === "lobby"
+        ? sizes.join(" · ")
+        : "Teams change only in the lobby. Press Reset to return there.",
+      players
+        .filter(({ isInherited }) => !isInherited)
+        .map((player) =>
+          createRow(
+            getPlayerName(player, names),
+            player.team ?? "",
+            ...teams
+              .filter(({ name }) => phase === "lobby" && name !== player.team)
+              .map(({ name }) => createMove(player.participantId, name)),
+          ),
+        ),
     );
   }
 
@@ -117,7 +155,6 @@ export class RoundPanel {
         await api.approveNames(arena.id, new Map(changes));
         await this.showNames();
       });
-    this.roundSelect.hidden = true;
     this.openDialog("Names", "Spectators and students see only the names that you approve.", [
       createElement("li", {}, createChange("Approve all", names)),
       ...names.map(([id, name]) =>

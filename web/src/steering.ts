@@ -1,6 +1,7 @@
 import type { Arena, Vector } from "tickarena";
 import { addShortcutListener, getElement } from "./dom";
 import { reportOutcome } from "./messages";
+import { canBuild } from "./pointer_tools";
 
 const KEY_DIRECTIONS: Partial<Record<string, Vector>> = {
   ArrowUp: { x: 0, y: 1 },
@@ -27,7 +28,6 @@ export function startSteering(arena: Arena): void {
   const pressedKeys = new Set<string>();
   let joystick: Vector = { x: 0, y: 0 };
   let wasSteering = false;
-  const thrusters = { isRefused: false };
 
   const sendInput = () => {
     const input = { ...joystick };
@@ -37,7 +37,7 @@ export function startSteering(arena: Arena): void {
     }
     const isSteering = input.x !== 0 || input.y !== 0;
     if (isSteering || wasSteering) {
-      sendSteeringCommand(arena, input, isSteering && !wasSteering, thrusters);
+      sendSteeringCommand(arena, input, isSteering && !wasSteering);
     }
     wasSteering = isSteering;
   };
@@ -62,14 +62,7 @@ export function startSteering(arena: Arena): void {
   addJoystickListener((direction) => (joystick = direction));
 }
 
-/** Views carry no permissions, so each key press tries the thrusters and drives if they are refused. */
-function sendSteeringCommand(
-  arena: Arena,
-  input: Vector,
-  isFirst: boolean,
-  thrusters: { isRefused: boolean },
-): void {
-  thrusters.isRefused &&= !isFirst;
+function sendSteeringCommand(arena: Arena, input: Vector, isFirst: boolean): void {
   const rover = arena.getRover();
   if (!rover) {
     // A teacher gets a rover by starting to steer.
@@ -81,16 +74,9 @@ function sendSteeringCommand(
   const [x, y] = [input.x, input.y].map((value) => Math.max(-1, Math.min(1, value)));
   const gravity = arena.getProperties()?.gravity;
   const hasGravity = Boolean(gravity?.x) || Boolean(gravity?.y);
-  if (hasGravity && !thrusters.isRefused) {
+  if (hasGravity && canBuild(arena)) {
     const force = { x: x * THRUST_N, y: y * THRUST_N };
-    const command = arena.applyForce({ ...force, durationTicks: HOLD_TICKS });
-    void command.then((outcome) => {
-      if (outcome.status === "failed" && outcome.code === "not_permitted") {
-        thrusters.isRefused = true;
-      } else {
-        reportOutcome(command);
-      }
-    });
+    reportOutcome(arena.applyForce({ ...force, durationTicks: HOLD_TICKS }));
   } else {
     const control = hasGravity ? convertToDriveInput({ x, y }, rover.angle) : { x, y };
     const [speed, turn] = [control.y * SPEED_M_PER_S, control.x * TURN_SPEED_M_PER_S];

@@ -61,7 +61,13 @@ class WorldView(ABC):
 
     def get_properties(self) -> ArenaProperties | None:
         row = self._run_query("get_properties")
-        return ArenaProperties(bool(row[0]), bool(row[1]), *_read_vectors(row[2:])) if row else None
+        if not row:
+            return None
+        return ArenaProperties(bool(row[0]), bool(row[1]), *_read_vectors(row[2:8]))
+
+    def is_drive_only(self) -> bool:
+        """Returns True while students may only drive their rover and use its gripper."""
+        return any(self._run_query("get_properties")[8:])
 
     def get_body(self, body_id: int) -> Body | None:
         row = self._run_query("get_body", convert_body_id(body_id))

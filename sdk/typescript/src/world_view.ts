@@ -80,6 +80,11 @@ export abstract class WorldView {
     };
   }
 
+  /** True while students may only drive their rover and use its gripper. */
+  isDriveOnly(): boolean {
+    return this.runQuery("get_properties")[8] === 1;
+  }
+
   getBody(bodyId: number): Body | undefined {
     const numbers = this.runQuery("get_body", convertBodyId(bodyId));
     return numbers.length > 0 ? readBody(numbers) : undefined;

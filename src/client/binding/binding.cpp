@@ -121,9 +121,8 @@ size_t tickarena_get_reading(TickarenaHandle* client) {
 }
 
 size_t tickarena_get_properties(TickarenaHandle* handle) {
-  return handle->output_query([](const view::View& view, Numbers& output) {
-    append_properties(view.get_properties(), output);
-  });
+  return handle->output_query(
+      [](const view::View& view, Numbers& output) { append_properties(view, output); });
 }
 
 size_t tickarena_get_bodies(TickarenaHandle* handle) {

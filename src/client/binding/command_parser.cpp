@@ -1,17 +1,32 @@
 #include "client/binding/command_parser.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <string>
 #include <vector>
 
 #include "client/binding/text.hpp"
 #include "simulation/formats/units.hpp"
+#include "simulation/formats/world_limits.hpp"
 
 namespace tickarena::binding {
 namespace {
 
+using physics::Fixed;
 using physics::Vector2;
+
+/// The values that a field accepts, so that an error names its limits instead of its type's.
+struct FixedRange {
+  Fixed minimum = 0;
+  Fixed maximum = 0;
+};
+
+constexpr FixedRange make_symmetric_range(Fixed maximum) {
+  return {-maximum, maximum};
+}
+
+constexpr FixedRange kCoordinateRange = make_symmetric_range(physics::kCoordinateMax);
 
 constexpr physics::Fixed kDefaultApproachSpeed = physics::to_fixed(1);
 
@@ -23,9 +38,9 @@ class FieldReader {
   [[nodiscard]] bool has_field(std::string_view name) { return find_field(name) != fields_.end(); }
 
   template <std::integral Integer>
-  void read_integer(std::string_view name, Integer& value) {
-    using Limits = std::numeric_limits<Integer>;
-    if (const auto number = take_number(name, Limits::min(), Limits::max())) {
+  void read_integer(std::string_view name, Integer& value, double minimum = 0,
+                    double maximum = std::numeric_limits<Integer>::max()) {
+    if (const auto number = take_number(name, minimum, maximum)) {
       value = static_cast<Integer>(*number);
       if (value != *number) {
         record_error(fmt::format("{}={} must be an integer", name, *number));
@@ -54,16 +69,20 @@ class FieldReader {
     value = take_number(name, minimum, maximum).value_or(value);
   }
 
-  void read_fixed(std::string_view name, physics::Fixed& value) {
-    constexpr double kMagnitudeMax = INT32_MAX >> physics::kFixedFractionBits;
-    if (const auto number = take_number(name, -kMagnitudeMax, kMagnitudeMax)) {
+  void read_fixed(std::string_view name, Fixed& value, FixedRange range) {
+    // Each limit is a multiple of 0.01.
+    const auto convert_limit = [](Fixed limit) {
+      return std::round(100 * physics::to_double(limit)) / 100;
+    };
+    if (const auto number =
+            take_number(name, convert_limit(range.minimum), convert_limit(range.maximum))) {
       value = physics::to_fixed(*number);
     }
   }
 
-  void read_force(std::string_view name, physics::Force& value) {
+  void read_force(std::string_view name, physics::Force& value, bool is_signed = true) {
     constexpr double kMagnitudeMax = physics::kForceMax >> physics::kForceFractionBits;
-    if (const auto number = take_number(name, -kMagnitudeMax, kMagnitudeMax)) {
+    if (const auto number = take_number(name, is_signed ? -kMagnitudeMax : 0, kMagnitudeMax)) {
       value = physics::to_force(*number);
     }
   }
@@ -76,9 +95,9 @@ class FieldReader {
   }
 
   /// Reads the fields `prefix` + "x" and `prefix` + "y".
-  void read_vector(const std::string& prefix, Vector2& value) {
-    read_fixed(prefix + "x", value.x);
-    read_fixed(prefix + "y", value.y);
+  void read_vector(const std::string& prefix, Vector2& value, FixedRange range = kCoordinateRange) {
+    read_fixed(prefix + "x", value.x, range);
+    read_fixed(prefix + "y", value.y, range);
   }
 
   /// The values of `Enum` are the indexes of `choices`.
@@ -152,16 +171,16 @@ world::Command read_force(FieldReader& reader) {
   reader.read_force("x", command.force.x);
   reader.read_force("y", command.force.y);
   reader.read_force("torque", command.torque);
-  reader.read_integer("duration_ticks", command.duration_ticks);
+  reader.read_integer("duration_ticks", command.duration_ticks, 1, world::kHoldTicksMax);
   return command;
 }
 
 world::Command read_drive(FieldReader& reader) {
   world::DriveCommand command;
   reader.read_integer("body_id", command.body_id.value);
-  reader.read_fixed("left", command.left_speed);
-  reader.read_fixed("right", command.right_speed);
-  reader.read_integer("duration_ticks", command.duration_ticks);
+  reader.read_fixed("left", command.left_speed, make_symmetric_range(physics::kWheelSpeedMax));
+  reader.read_fixed("right", command.right_speed, make_symmetric_range(physics::kWheelSpeedMax));
+  reader.read_integer("duration_ticks", command.duration_ticks, 1, world::kHoldTicksMax);
   return command;
 }
 
@@ -172,24 +191,26 @@ world::Command read_drag(FieldReader& reader) {
   world::DragCommand command;
   reader.read_integer("body_id", command.body_id.value);
   reader.read_vector("", command.target);
-  reader.read_integer("duration_ticks", command.duration_ticks);
+  reader.read_integer("duration_ticks", command.duration_ticks, 1, world::kHoldTicksMax);
   return command;
 }
 
-physics::Shape read_shape(FieldReader& reader) {
+physics::Shape read_shape(FieldReader& reader, Fixed half_extent_max) {
   physics::Shape shape;
   reader.read_choice("shape", {"circle", "box", "polygon"}, shape.type);
   if (shape.type == physics::ShapeType::kCircle) {
-    reader.read_fixed("radius", shape.half_extents.x);
+    reader.read_fixed("radius", shape.half_extents.x, {physics::kHalfExtentMin, half_extent_max});
     shape.half_extents.y = shape.half_extents.x;
   } else if (shape.type == physics::ShapeType::kBox) {
+    const FixedRange size_range{2 * physics::kHalfExtentMin, 2 * half_extent_max};
     Vector2 size;
-    reader.read_fixed("width", size.x);
-    reader.read_fixed("height", size.y);
+    reader.read_fixed("width", size.x, size_range);
+    reader.read_fixed("height", size.y, size_range);
     shape.half_extents = {(size.x + 1) / 2, (size.y + 1) / 2};
   } else {
     while (reader.has_field("vertex_x") && shape.vertex_count < shape.vertices.size()) {
-      reader.read_vector("vertex_", shape.vertices[shape.vertex_count++]);
+      reader.read_vector("vertex_", shape.vertices[shape.vertex_count++],
+                         make_symmetric_range(half_extent_max));
     }
     if (reader.has_field("vertex_x")) {
       reader.record_error(fmt::format("vertices has more than {} entries", shape.vertices.size()));
@@ -199,15 +220,19 @@ physics::Shape read_shape(FieldReader& reader) {
 }
 
 world::Command read_spawn(FieldReader& reader) {
-  physics::BodyDefinition body{.shape = read_shape(reader)};
+  physics::BodyDefinition body;
   reader.read_choice("kind", {"static", "kinematic", "dynamic"}, body.type);
+  body.shape =
+      read_shape(reader, body.type == physics::BodyType::kStatic ? physics::kStaticHalfExtentMax
+                                                                 : physics::kMovingHalfExtentMax);
   reader.read_vector("", body.position);
   reader.read_angle("angle", body.angle);
-  reader.read_vector("velocity_", body.velocity);
-  reader.read_fixed("angular_velocity", body.angular_velocity);
-  reader.read_fixed("density", body.density);
-  reader.read_fixed("friction", body.friction);
-  reader.read_fixed("restitution", body.restitution);
+  reader.read_vector("velocity_", body.velocity, make_symmetric_range(physics::kSpeedMax));
+  reader.read_fixed("angular_velocity", body.angular_velocity,
+                    make_symmetric_range(physics::kAngularSpeedMax));
+  reader.read_fixed("density", body.density, {physics::kDensityMin, physics::kDensityMax});
+  reader.read_fixed("friction", body.friction, {0, physics::kFrictionMax});
+  reader.read_fixed("restitution", body.restitution, {0, physics::kRestitutionMax});
   return world::SpawnCommand{body};
 }
 
@@ -222,15 +247,21 @@ world::Command read_joint(FieldReader& reader) {
   const bool has_spring_fields = reader.has_field("frequency") || reader.has_field("damping_ratio");
   reader.read_vector("anchor_a_", joint.anchor_a);
   reader.read_vector("anchor_b_", joint.anchor_b);
-  reader.read_fixed("length", joint.length);
-  reader.read_fixed("frequency", joint.frequency);
-  reader.read_fixed("damping_ratio", joint.damping_ratio);
+  reader.read_fixed("length", joint.length, {0, physics::kJointLengthMax});
+  reader.read_fixed("frequency", joint.frequency,
+                    {physics::kSpringFrequencyMin, physics::kSpringFrequencyMax});
+  reader.read_fixed("damping_ratio", joint.damping_ratio, {0, physics::kSpringDampingRatioMax});
   reader.read_angle("axis_angle", joint.axis_angle);
+  const bool is_revolute = joint.type == physics::JointType::kRevolute;
+  const FixedRange limit_range =
+      make_symmetric_range(is_revolute ? physics::kJointAngleLimitMax : physics::kJointLengthMax);
   joint.has_limits = reader.has_field("lower_limit") || reader.has_field("upper_limit");
-  reader.read_fixed("lower_limit", joint.lower_limit);
-  reader.read_fixed("upper_limit", joint.upper_limit);
-  reader.read_fixed("motor_speed", joint.motor_speed);
-  reader.read_force("motor_force_max", joint.motor_force_max);
+  reader.read_fixed("lower_limit", joint.lower_limit, limit_range);
+  reader.read_fixed("upper_limit", joint.upper_limit, limit_range);
+  reader.read_fixed(
+      "motor_speed", joint.motor_speed,
+      make_symmetric_range(is_revolute ? physics::kAngularSpeedMax : physics::kSpeedMax));
+  reader.read_force("motor_force_max", joint.motor_force_max, /*is_signed=*/false);
   if (const auto result = physics::validate_joint_fields(joint, has_spring_fields); !result) {
     reader.record_error(result.error().message);
   }
@@ -255,12 +286,13 @@ world::Command read_motor(FieldReader& reader) {
   world::SetMotorCommand command;
   command.joint_id.value = reader.read_required_id("joint_id");
   if (reader.has_field("target")) {
-    reader.read_fixed("target", command.target.emplace());
+    reader.read_fixed("target", command.target.emplace(),
+                      make_symmetric_range(physics::kJointLengthMax));
     command.speed = kDefaultApproachSpeed;
   }
-  reader.read_fixed("speed", command.speed);
+  reader.read_fixed("speed", command.speed, make_symmetric_range(physics::kAngularSpeedMax));
   if (reader.has_field("force_max")) {
-    reader.read_force("force_max", command.force_max.emplace());
+    reader.read_force("force_max", command.force_max.emplace(), /*is_signed=*/false);
   }
   return command;
 }

@@ -192,11 +192,13 @@ std::optional<BodyId> to_body_id(double number) {
   return std::nullopt;
 }
 
-void append_properties(const view::ArenaProperties& properties, Numbers& output) {
+void append_properties(const view::View& view, Numbers& output) {
+  const view::ArenaProperties& properties = view.get_properties();
   append_numbers(output, properties.is_paused, properties.is_spawn_locked);
   append_vector(properties.gravity, output);
   append_vector(properties.bounds_min, output);
   append_vector(properties.bounds_max, output);
+  append_numbers(output, !view.get_extension(view::ExtensionId::kDriveOnly).empty());
 }
 
 void append_body(const view::Body& body, const view::Pose& pose, Numbers& output) {

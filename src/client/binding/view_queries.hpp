@@ -11,8 +11,9 @@ namespace tickarena::binding {
 
 using Numbers = std::vector<double>;
 
-/// Appends is_paused, is_spawn_locked, gravity (x, y), bounds_min (x, y) and bounds_max (x, y).
-void append_properties(const view::ArenaProperties& properties, Numbers& output);
+/// Appends is_paused, is_spawn_locked, gravity (x, y), bounds_min (x, y), bounds_max (x, y) and
+/// is_drive_only.
+void append_properties(const view::View& view, Numbers& output);
 
 /// Appends id, kind, shape, owner, x, y, angle, half width and half height. A circle's radius is
 /// both; a polygon has those of its bounding box around its position.

@@ -88,6 +88,12 @@ Result<StaticFiles> load_static_files(const std::string& directory) {
 HttpResponse serve_static_file(const StaticFiles& files, const HttpRequest& request) {
   const std::string_view path = request.get_path() == "/" ? "/index.html" : request.get_path();
   const auto file = files.find(path);
+  if (file == files.end() &&
+      find_header(request.headers, "Accept").value_or("").starts_with("text/html")) {
+    return {.status = 404,
+            .headers = {{"Content-Type", "text/plain; charset=utf-8"}},
+            .body = "This page does not exist. Check that you copied all of your link.\n"};
+  }
   if (file == files.end()) {
     return make_error_response({ErrorCode::kNotFound, fmt::format("path={} does not exist", path)});
   }

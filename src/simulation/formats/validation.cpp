@@ -1,4 +1,5 @@
 #include <array>
+#include <cmath>
 #include <cstdlib>
 #include <string_view>
 
@@ -9,12 +10,24 @@
 namespace tickarena::physics {
 namespace {
 
+/// Returns the shortest decimal that converts to `value`, which is what its author typed.
+double restore_decimal(int64_t value, double unit) {
+  const auto raw_value = static_cast<double>(value);
+  for (int64_t scale = 1;; scale *= 10) {
+    const double decimal =
+        std::round(raw_value / unit * static_cast<double>(scale)) / static_cast<double>(scale);
+    if (std::abs(decimal * unit - raw_value) < 1) {
+      return decimal;
+    }
+  }
+}
+
 [[gnu::cold, gnu::noinline]] Result<void> reject_value(std::string_view name, int64_t value,
                                                        int64_t minimum, int64_t maximum,
                                                        double unit) {
-  return make_error(ErrorCode::kInvalidArgument, "{}={:g} is outside the range [{:g}, {:g}]", name,
-                    static_cast<double>(value) / unit, static_cast<double>(minimum) / unit,
-                    static_cast<double>(maximum) / unit);
+  return make_error(ErrorCode::kInvalidArgument, "{}={} is outside the range [{}, {}]", name,
+                    restore_decimal(value, unit), restore_decimal(minimum, unit),
+                    restore_decimal(maximum, unit));
 }
 
 /// `unit` is the raw value that represents 1.
@@ -75,9 +88,10 @@ Result<void> validate_shape(const Shape& shape, Fixed half_extent_max) {
     case ShapeType::kCircle:
       return check_range("radius_m", shape.half_extents.x, kHalfExtentMin, half_extent_max);
     case ShapeType::kBox:
-      TICKARENA_RETURN_IF_ERROR(
-          check_range("half_width_m", shape.half_extents.x, kHalfExtentMin, half_extent_max));
-      return check_range("half_height_m", shape.half_extents.y, kHalfExtentMin, half_extent_max);
+      TICKARENA_RETURN_IF_ERROR(check_range("width_m", shape.half_extents.x, kHalfExtentMin,
+                                            half_extent_max, kFixedOne / 2.0));
+      return check_range("height_m", shape.half_extents.y, kHalfExtentMin, half_extent_max,
+                         kFixedOne / 2.0);
     case ShapeType::kPolygon:
       return validate_polygon(shape, half_extent_max);
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 namespace tickarena::scene {
 namespace {
@@ -136,7 +137,12 @@ std::optional<double> FieldReader::read_number(double magnitude_max) const {
 }
 
 physics::Fixed FieldReader::read_fixed(physics::Fixed default_value) const {
-  const std::optional<double> value = read_number(kFixedMagnitudeMax);
+  const std::optional<double> value = read_number(std::numeric_limits<double>::max());
+  if (value && std::abs(*value) > kFixedMagnitudeMax) {
+    // The field's own limit is lower, and is not known here.
+    fail(fmt::format("the magnitude of {} is too large", *value));
+    return default_value;
+  }
   return value ? physics::to_fixed(*value) : default_value;
 }
 

@@ -8,7 +8,11 @@
 namespace tickarena::view {
 
 /// A view also keeps the extensions whose ids it does not know.
-enum class ExtensionId : uint8_t { kStepClock = 1 };
+enum class ExtensionId : uint8_t {
+  kStepClock = 1,
+  /// One byte while students may only drive.
+  kDriveOnly = 5,
+};
 
 /// A frame or snapshot with a larger extension is corrupt.
 inline constexpr size_t kExtensionSizeMax = 65'536;

@@ -153,6 +153,8 @@ void describe_extensions(const world::World& world, bool is_complete,
                          std::vector<view::Extension>& extensions) {
   extensions.push_back(view::encode_step_clock(world.get_engine().get_step_count(),
                                                world.get_tick(), world.get_controls().is_paused));
+  extensions.push_back(
+      {view::ExtensionId::kDriveOnly, world.get_controls().is_drive_only ? "\1" : ""});
   if (const auto reference = world.find_match()) {
     world::append_match_extensions(*reference, is_complete, extensions);
   }

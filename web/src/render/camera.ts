@@ -2,8 +2,8 @@ import type { Vector } from "tickarena";
 
 const SCALE_MIN = 0.5;
 const SCALE_MAX = 300;
-/** Room for the controls, and for the walls that surround the bounds. */
 const FIT_MARGIN_PX = 36;
+/** Room for the walls that surround the bounds. */
 const FIT_MARGIN_M = 1;
 
 /** Maps the world (meters, y up) to the screen (CSS pixels, y down). */
@@ -11,9 +11,6 @@ export class Camera {
   center: Vector = { x: 0, y: 0 };
   /** Pixels per meter. */
   scale = 20;
-  /** The height of controls that cover the bottom of the viewport. */
-  bottomInsetPx = 0;
-  topInsetPx = 0;
 
   constructor(private readonly viewport: HTMLElement) {}
 
@@ -52,16 +49,33 @@ export class Camera {
     this.pan(screenPoint.x - moved.x, screenPoint.y - moved.y);
   }
 
-  fitRectangle(min: Vector, max: Vector): void {
+  /** Shows the rectangle between `controls`, each of which lies along an edge of the viewport. */
+  fitRectangle(min: Vector, max: Vector, controls: HTMLElement[]): void {
+    const viewport = this.viewport.getBoundingClientRect();
+    let [left, right, top, bottom] = Array<number>(4).fill(FIT_MARGIN_PX);
+    for (const box of controls.map((control) => control.getBoundingClientRect())) {
+      const [fromLeft, fromRight] = [box.right - viewport.left, viewport.right - box.left];
+      const [fromTop, fromBottom] = [box.bottom - viewport.top, viewport.bottom - box.top];
+      if (box.height > box.width) {
+        [left, right] =
+          fromLeft < fromRight
+            ? [Math.max(left, fromLeft), right]
+            : [left, Math.max(right, fromRight)];
+      } else if (box.width > 0) {
+        [top, bottom] =
+          fromTop < fromBottom
+            ? [Math.max(top, fromTop), bottom]
+            : [top, Math.max(bottom, fromBottom)];
+      }
+    }
     this.center = { x: (min.x + max.x) / 2, y: (min.y + max.y) / 2 };
     this.setScale(
       Math.min(
-        (this.width - 2 * FIT_MARGIN_PX) / (max.x - min.x + 2 * FIT_MARGIN_M),
-        (this.height - this.bottomInsetPx - this.topInsetPx - 2 * FIT_MARGIN_PX) /
-          (max.y - min.y + 2 * FIT_MARGIN_M),
+        (this.width - left - right) / (max.x - min.x + 2 * FIT_MARGIN_M),
+        (this.height - top - bottom) / (max.y - min.y + 2 * FIT_MARGIN_M),
       ),
     );
-    this.pan(0, (this.topInsetPx - this.bottomInsetPx) / 2);
+    this.pan((left - right) / 2, (top - bottom) / 2);
   }
 
   private setScale(scale: number): void {

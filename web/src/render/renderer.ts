@@ -42,9 +42,12 @@ export interface Highlight {
 }
 
 const JOINT_WIDTH_M = 0.06;
+const PIVOT_SIZE_M = 0.24;
+const PIVOT_SIZE_MIN_PX = 7;
 const ROVER_RING_RADIUS_M = 0.8;
 /** With more rovers, only one's own is labelled. */
 const LABEL_COUNT_MAX = 40;
+const LABEL_FONT_SIZE_PX = 13;
 const PIXEL_RATIO_MAX = 2;
 
 /** Display objects by key, which are destroyed after a frame that does not use them. */
@@ -230,14 +233,30 @@ export class Renderer {
     const angle = Math.atan2(ends[1].y - ends[0].y, ends[1].x - ends[0].x);
     const pose = { ...getMidpoint(...ends), angle };
     this.sprites.addSprite(this.atlas.line, color, pose, getDistance(...ends), width);
-    for (const end of ends) {
-      this.sprites.addSprite(this.atlas.dot, color, { ...end, angle }, 2.5 * width, 2.5 * width);
+    const size = Math.max(PIVOT_SIZE_M, PIVOT_SIZE_MIN_PX / this.camera.scale);
+    const pivot = { ...ends[1], angle: second.angle };
+    if (joint.kind === "revolute") {
+      // A screw head, whose slot turns with the second body.
+      this.sprites.addSprite(this.atlas.dot, COLORS.background, pivot, 1.25 * size, 1.25 * size);
+      this.sprites.addSprite(this.atlas.dot, color, pivot, size, size);
+      this.sprites.addSprite(this.atlas.line, COLORS.background, pivot, 0.7 * size, size / 5);
+    } else if (joint.kind === "weld") {
+      this.sprites.addSprite(this.atlas.boxes[0], color, pivot, size, size);
+    } else {
+      for (const end of ends) {
+        this.sprites.addSprite(this.atlas.dot, color, { ...end, angle }, 2.5 * width, 2.5 * width);
+      }
     }
   }
 
   private drawRoverMarkers(rovers: Map<number, Pose>, { participantId, names }: Highlight): void {
     const radius = Math.max(10, ROVER_RING_RADIUS_M * this.camera.scale);
-    for (const [ownerId, pose] of rovers) {
+    const shownLabels: Text[] = [];
+    const getPriority = (ownerId: number) => (ownerId === participantId ? 0 : ownerId);
+    const sortedRovers = [...rovers].sort(
+      ([first], [second]) => getPriority(first) - getPriority(second),
+    );
+    for (const [ownerId, pose] of sortedRovers) {
       const isOwn = ownerId === participantId;
       if (!isOwn && rovers.size > LABEL_COUNT_MAX) {
         continue;
@@ -248,7 +267,7 @@ export class Renderer {
       const style = {
         fill: color,
         stroke: { color: COLORS.background, width: 4, join: "round" as const },
-        fontSize: 13,
+        fontSize: LABEL_FONT_SIZE_PX,
         fontFamily: "system-ui",
         fontWeight: "600" as const,
       };
@@ -257,6 +276,10 @@ export class Renderer {
         () => new Text({ text, style, anchor: 0.5 }),
       );
       label.position.set(x, y - radius - (isOwn ? 10 : 2));
+      label.visible = !shownLabels.some((other) => areLabelsOverlapping(label, other));
+      if (label.visible) {
+        shownLabels.push(label);
+      }
       if (isOwn) {
         this.markers.circle(x, y, radius).fill({ color, alpha: 0.1 }).stroke({ color, width: 2 });
       }
@@ -273,6 +296,13 @@ export class Renderer {
     this.markers.moveTo(start.x, start.y).lineTo(end.x, end.y).stroke(style);
     this.markers.circle(start.x, start.y, 7).stroke(style).circle(end.x, end.y, 3).fill(style);
   }
+}
+
+function areLabelsOverlapping(first: Text, second: Text): boolean {
+  return (
+    2 * Math.abs(first.x - second.x) < first.width + second.width &&
+    Math.abs(first.y - second.y) < LABEL_FONT_SIZE_PX
+  );
 }
 
 function areTablesEqual(first: Float64Array, second: Float64Array): boolean {

@@ -130,6 +130,11 @@ Result<BodyPolicy> HttpApi::admit_body(const HttpRequest& request,
   }
   TICKARENA_RETURN_IF_ERROR(call);
   const ApiRoute& route = *call->route;
+  if (route.path == "/v1/arenas" && route.method == "POST" && body_size > route.body_bytes_max) {
+    return make_error(ErrorCode::kTooLarge,
+                      "the body has {} bytes, and a scene may have at most {}", *body_size,
+                      limits::kSceneBytesMax);
+  }
   const size_t size = std::min(route.body_bytes_max, body_size.value_or(UINT64_MAX));
   if (route.is_body_streamed || size <= kSmallBodyBytesMax) {
     return BodyPolicy{route.body_bytes_max, route.is_body_streamed};

@@ -42,7 +42,8 @@ TEST(Limits, InvalidBodyIsRefusedWithItsParameterAndChangesNothing) {
   Shape clockwise = make_polygon_crate(1, 1);
   std::swap(clockwise.vertices[1], clockwise.vertices[3]);
   expect_refusal({.shape = make_ball(0.04)}, "radius_m=0.04");
-  expect_refusal({.shape = make_crate(1, 11)}, "half_height_m=11");
+  expect_refusal({.shape = make_crate(1, 11)}, "height_m=22 is outside the range [0.1, 20]");
+  expect_refusal({.shape = make_crate(0.01, 1)}, "width_m=0.02 is outside the range [0.1, 20]");
   expect_refusal({.shape = clockwise}, "counterclockwise");
   expect_refusal({.shape = make_polygon_crate(1, 0.02)}, "centroid_to_edge_m=0.02");
   expect_refusal({.shape = {.type = ShapeType::kPolygon, .vertex_count = 9}}, "vertex_count=9");
