@@ -23,7 +23,7 @@ inline constexpr auto kCurrentHashes = std::to_array<uint64_t>({
     0xf59f41c1ab2f8ba1,  // world kind=0 versions=4,4
     0xae43aaae69aa2265,  // world kind=1 versions=4,4
     0x4e46cb7576f9fd8f,  // world kind=2 versions=4,4
-    0x62bf2abd7e05cf4b,  // world kind=3 versions=4,4
+    0x8155f74ede2198ef,  // world kind=3 versions=4,4
 });
 
 }  // namespace tickarena
