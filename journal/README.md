@@ -17,6 +17,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [event-loop](event-loop.md): Asio, socket writes and a level-triggered epoll set.
 - [tls-records](tls-records.md): TLS libraries compared, and TLS 1.3 records without OpenSSL's record layer.
 - [shared-port](shared-port.md): port 443 for gateways and routers, without a proxy.
+- [input-deadline](input-deadline.md): sampling input just before a tick.
 - [heap](heap.md): jemalloc on prefaulted huge pages.
 - [sequencer-memory](sequencer-memory.md): no leak, but fragmentation that khugepaged made resident.
 - [peer-links](peer-links.md): the links between nodes.

@@ -741,3 +741,38 @@ test("a client reconnects while its timer is overdue, as in a hidden tab", async
   proxy.isRefusing = false;
   await waitUntil(() => tickCount > 0);
 });
+
+testPrograms(
+  "a loop on the input deadline stays within the rate limit, and ends when the client closes",
+  {
+    TypeScript: `const arena = await join();
+      const [commands, start] = [[], performance.now()];
+      while (commands.length < 120) {
+        await arena.waitForInputDeadline();
+        commands.push(arena.drive({ left: 1, right: 1 }));
+      }
+      const seconds = (performance.now() - start) / 1000;
+      const tickCount = new Set((await Promise.all(commands)).map(({ tick }) => tick ?? 0)).size;
+      const wait = arena.waitForInputDeadline().catch(({ code }) => code);
+      arena.close();
+      print({ seconds, tickCount, code: await wait });`,
+    Python: `import time
+arena, commands, start = join(), [], time.monotonic()
+while len(commands) < 120:
+    arena.wait_for_input_deadline()
+    commands.append(arena.drive(1, 1))
+seconds = time.monotonic() - start
+ticks = {command.result().tick for command in commands}
+threading.Timer(0.2, arena.close).start()
+try:
+    while True: arena.wait_for_input_deadline()
+except tickarena.TickarenaError as error:
+    print({"seconds": seconds, "tickCount": len(ticks), "code": error.code})`,
+  },
+  async (t, links, run) => {
+    const { seconds, tickCount, code } = await run(links.student);
+    assert.ok(seconds >= 3.9, `seconds=${seconds}`);
+    assert.ok(tickCount > 1);
+    assert.equal(code, "unavailable");
+  },
+);

@@ -41,10 +41,17 @@ export function startSteering(arena: Arena): void {
     }
     wasSteering = isSteering;
   };
-  let timer = setInterval(sendInput, SEND_INTERVAL_MS);
+  const sendInputAtDeadline = () => {
+    // The joystick moves continuously, so its latest position is sampled just before a tick.
+    const isJoystickHeld = joystick.x !== 0 || joystick.y !== 0;
+    return isJoystickHeld
+      ? void arena.waitForInputDeadline().then(sendInput, () => 0)
+      : sendInput();
+  };
+  let timer = setInterval(sendInputAtDeadline, SEND_INTERVAL_MS);
   const sendInputNow = () => {
     clearInterval(timer);
-    timer = setInterval(sendInput, SEND_INTERVAL_MS);
+    timer = setInterval(sendInputAtDeadline, SEND_INTERVAL_MS);
     sendInput();
   };
 

@@ -80,6 +80,7 @@ class Connection:
         self._commands: dict[int, Future[CommandOutcome]] = {}
         self._saved_ticks: dict[int, int] = {}
         self._tick_waiters = TickWaiters(self._start_timer)
+        self._deadline_waiters: list[Future[None]] = []
         self._wall_clock_lead = time.time() - time.monotonic()
         self._sockets: dict[int, Socket] = {}
         self._timer: asyncio.TimerHandle | None = None
@@ -179,6 +180,18 @@ class Connection:
                 self._tick_waiters.fail_waiters(self._closure)
         return future
 
+    def wait_for_input_deadline(self) -> "Future[None]":
+        future: Future[None] = Future()
+        # A running future cannot be cancelled before its result is set.
+        future.set_running_or_notify_cancel()
+        with self.get_lock():
+            self._deadline_waiters.append(future)
+            self._core.call("request_input_deadline", self._get_time_ms())
+            self._schedule_callback(self._dispatch_events)
+            if self._closure:
+                self._resolve_deadline_waiters()
+        return future
+
     def skip_catch_up(self, future: "Future[TickInfo]") -> None:
         with self._lock:
             self._tick_waiters.skip_catch_up(future)
@@ -197,6 +210,7 @@ class Connection:
                 return
             self._closure = error or TickarenaError("unavailable", "the client is closed")
             self._tick_waiters.fail_waiters(self._closure)
+            self._resolve_deadline_waiters()
             self._session_event.set()
             self._schedule_callback(self._start_closing)
 
@@ -227,6 +241,14 @@ class Connection:
                 callback()
 
         self._loop.call_later(delay_s, run_callback)
+
+    def _resolve_deadline_waiters(self) -> None:
+        waiters, self._deadline_waiters = self._deadline_waiters, []
+        for future in waiters:
+            if self._closure:
+                future.set_exception(self._closure)
+            else:
+                future.set_result(None)
 
     def _start_closing(self) -> None:
         self._loop.call_later(_CLOSE_TIMEOUT_S, self._close_event.set)
@@ -332,6 +354,8 @@ class Connection:
                 self._handle_tick(parse_tick_info(event))
             case "rejoin":
                 self._rejoin_event.set()
+            case "deadline":
+                self._resolve_deadline_waiters()
             case "participant":
                 self.participant_id = event["participantId"]
                 self._session_event.set()

@@ -47,6 +47,14 @@ class Arena(Participant["Future[CommandOutcome]"]):
             )
         return info
 
+    def wait_for_input_deadline(self) -> None:
+        """Blocks until the last moment at which a command still reaches a tick.
+
+        Returns at most 30 times per second. Raises TickarenaError once the client is closed.
+        """
+        self._connection.check_wait(None)
+        self._connection.wait_for_input_deadline().result()
+
     def wait_for_reading(
         self, tick_count: int = 1, timeout_s: float | None = None
     ) -> SensorReading:
@@ -88,6 +96,10 @@ class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
         while (remaining_count := target_count - self._connection.step_count) > 0:
             info = await self.wait_for_tick(remaining_count)
         return info
+
+    async def wait_for_input_deadline(self) -> None:
+        """As Arena.wait_for_input_deadline()."""
+        await asyncio.wrap_future(self._connection.wait_for_input_deadline())
 
     async def wait_for_reading(self, tick_count: int = 1) -> SensorReading:
         """Waits for `tick_count` ticks, and then until get_reading() has a result."""

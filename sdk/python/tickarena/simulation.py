@@ -54,6 +54,9 @@ class Simulation(Participant["Future[CommandOutcome]"]):
         self._connection.step_until(lambda: self.step_count >= end_count)
         return self.tick_info
 
+    def wait_for_input_deadline(self) -> None:
+        self.wait_for_tick(2)
+
     def wait_for_reading(
         self, tick_count: int = 1, timeout_s: float | None = None
     ) -> SensorReading:

@@ -90,6 +90,7 @@ export class Arena extends WorldView {
   private newestStepCount = 0;
   private tickReceivedAt = Infinity;
   private tickWaiters: TickWaiter[] = [];
+  private readonly deadlineWaiters: (() => void)[] = [];
   private participant = 0;
   private hasSensors = false;
   private reportedStatus: types.ArenaStatus = "connecting";
@@ -176,6 +177,20 @@ export class Arena extends WorldView {
   /** As waitForTick(), but in simulated time, like `durationTicks`: a pause does not count. */
   waitForSteps(stepCount = 1): Promise<types.TickInfo> {
     return waitForSteps(this, stepCount);
+  }
+
+  /**
+   * Resolves at the last moment at which a command still reaches a tick, and at most 30 times per
+   * second. Input that is sampled then does not wait for the tick. Rejects if the client closes.
+   */
+  async waitForInputDeadline(): Promise<void> {
+    if (!this.closure) {
+      this.connection.requestInputDeadline();
+      await new Promise<void>((resolve) => this.deadlineWaiters.push(resolve));
+    }
+    if (this.closure) {
+      throw this.getClosureError();
+    }
   }
 
   /** @internal Resolves once `participantId` is known, and rejects if the client has closed. */
@@ -403,6 +418,8 @@ export class Arena extends WorldView {
         return this.reportStatus();
       case "rejoin":
         return void this.refreshAddresses();
+      case "deadline":
+        return this.deadlineWaiters.splice(0).forEach((resolve) => resolve());
       case "participant":
         this.participant = event.participantId;
         return this.resolveSessionWaiter?.();
@@ -519,6 +536,7 @@ export class Arena extends WorldView {
     this.closeTimer = setTimeout(() => this.disconnect(), CLOSE_TIMEOUT_MS);
     this.disconnectIfSettled();
     this.resolveSessionWaiter?.();
+    this.deadlineWaiters.splice(0).forEach((resolve) => resolve());
     this.tickWaiters.splice(0).forEach(({ reject }) => reject(this.getClosureError()));
     this.emitEvent("status", "closed");
     this.emitEvent("close", error);

@@ -9,6 +9,7 @@ export type CoreEvent =
   | ({ type: "tick"; stepCount: number } & TickInfo)
   | { type: "status" }
   | { type: "rejoin" }
+  | { type: "deadline" }
   | { type: "participant"; participantId: number }
   | { type: "pending" | "unresolved"; id: number }
   | { type: "acknowledged"; id: number; tick: number }
@@ -67,6 +68,11 @@ export class Connection {
 
   requestSnapshot(): void {
     this.wasm.call("request_snapshot", this.client, this.getTime());
+    this.requestDispatch();
+  }
+
+  requestInputDeadline(): void {
+    this.wasm.call("request_input_deadline", this.client, this.getTime());
     this.requestDispatch();
   }
 

@@ -88,6 +88,10 @@ export class Simulation extends Arena {
     return this.options.stepsOnWait ? this.step(tickCount) : super.waitForTick(tickCount);
   }
 
+  override async waitForInputDeadline(): Promise<void> {
+    await this.waitForTick(2);
+  }
+
   override async waitForSteps(stepCount = 1): Promise<TickInfo> {
     if (!this.options.stepsOnWait) {
       return super.waitForSteps(stepCount);

@@ -72,6 +72,7 @@ export class SimulationConnection implements ArenaConnection {
   // A simulation has no server and no socket.
   close(): void {}
   requestSnapshot(): void {}
+  requestInputDeadline(): void {}
   setCredentials(): void {}
 
   private reportTick(): void {

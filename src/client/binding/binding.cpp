@@ -67,6 +67,10 @@ void tickarena_on_clock_suspended(TickarenaHandle* client, double now) {
   get_client(client).get_view_session().on_clock_suspended(to_instant(now));
 }
 
+void tickarena_request_input_deadline(TickarenaHandle* client, double now) {
+  get_client(client).request_input_deadline(to_instant(now));
+}
+
 void tickarena_request_snapshot(TickarenaHandle* client, double now) {
   get_client(client).get_view_session().request_snapshot(to_instant(now));
 }

@@ -35,6 +35,8 @@ TICKARENA_EXPORT void tickarena_on_socket_message(TickarenaHandle* client, int s
 TICKARENA_EXPORT void tickarena_on_socket_closed(TickarenaHandle* client, int socket, double now);
 TICKARENA_EXPORT void tickarena_on_clock_suspended(TickarenaHandle* client, double now);
 TICKARENA_EXPORT void tickarena_request_snapshot(TickarenaHandle* client, double now);
+/// Causes one `deadline` event, at the last moment at which a command reaches a tick.
+TICKARENA_EXPORT void tickarena_request_input_deadline(TickarenaHandle* client, double now);
 /// Runs due timers and returns the time of the next call.
 TICKARENA_EXPORT double tickarena_poll(TickarenaHandle* client, double now);
 
@@ -53,6 +55,7 @@ TICKARENA_EXPORT double tickarena_submit_command(TickarenaHandle* client, double
 ///     tick          tick, stateHash, viewHash, isSnapshot
 ///     status        (tickarena_get_status() changed)
 ///     rejoin        (no router serves the client: join again and call tickarena_set_credentials())
+///     deadline      (see tickarena_request_input_deadline())
 ///     participant   participantId
 ///     pending       id
 ///     acknowledged  id, tick

@@ -11,14 +11,25 @@ Instant BoundClient::poll(Instant now) {
   if (core_.take_rejoin_request()) {
     add_event("rejoin", "");
   }
-  return deadline;
+  if (const std::optional<Tick> tick = std::exchange(arrived_tick_, {})) {
+    input_scheduler_.record_frame(now, *tick);
+  }
+  if (input_scheduler_.take_due_deadline(now)) {
+    add_event("deadline", "");
+  }
+  return std::min(deadline, input_scheduler_.get_deadline());
 }
 
 Result<void> BoundClient::send_command(Instant now, uint64_t id, const world::Command& command,
                                        Tick target_tick) {
   return core_.get_command_session()
       ->submit_command(now, world::encode_command(command), target_tick)
-      .map([&](client::CommandId core_id) { host_ids_[core_id] = id; });
+      .map([&](client::CommandId core_id) {
+        host_ids_[core_id] = id;
+        if (target_tick == Tick{}) {
+          input_scheduler_.record_command(now, id);
+        }
+      });
 }
 
 BodyId BoundClient::find_rover(const view::View& view) {
@@ -53,6 +64,7 @@ void BoundClient::on_command_pending(client::CommandId id) {
 
 void BoundClient::on_command_acknowledged(client::CommandId id,
                                           const protocol::Acknowledgement& acknowledgement) {
+  input_scheduler_.record_acknowledgement(host_ids_[id], acknowledgement.command.tick);
   report_acknowledged(host_ids_[id], acknowledgement.command.tick);
 }
 
@@ -74,6 +86,7 @@ void BoundClient::add_failure(const Error& error) {
 
 void BoundClient::on_view_update(const client::ViewUpdate& update) {
   const view::View& view = *get_view_session().get_view();
+  arrived_tick_ = update.header.tick;
   step_counter_.add_update(update.generation, view.get_step_count());
   add_event("tick", format_tick_fields(update.header, update.snapshot_reason.has_value(),
                                        update.generation, step_counter_.get_step_count()));

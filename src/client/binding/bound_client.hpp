@@ -5,6 +5,7 @@
 
 #include "client/binding/bound_participant.hpp"
 #include "client/core/arena_client.hpp"
+#include "client/core/input_scheduler.hpp"
 #include "client/core/step_counter.hpp"
 
 namespace tickarena::binding {
@@ -20,6 +21,9 @@ class BoundClient final : public BoundParticipant, private client::ArenaObserver
   }
   [[nodiscard]] client::ViewSession& get_view_session() { return core_.get_view_session(); }
   Instant poll(Instant now);
+  void request_input_deadline(Instant now) {
+    input_scheduler_.request_deadline(now, get_view_session().get_round_trip_time());
+  }
 
   const view::View* find_view() override { return get_view_session().get_view(); }
   BodyId find_rover(const view::View& view) override;
@@ -65,6 +69,9 @@ class BoundClient final : public BoundParticipant, private client::ArenaObserver
   BodyId rover_id_;
   LogGeneration generation_;
   client::StepCounter step_counter_;
+  client::InputScheduler input_scheduler_;
+  /// The tick of a frame that arrived since the last poll(), which follows each message.
+  std::optional<Tick> arrived_tick_;
   std::array<EventSocket, client::kPathCount> sockets_{{{*this, 0}, {*this, 1}}};
   client::ArenaClient core_;
 };
