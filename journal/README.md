@@ -115,6 +115,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [benchmark-blind-spots](benchmark-blind-spots.md): five checks that could not fail, and a lossy link under real TCP.
 - [engine-upgrades](engine-upgrades.md): changing an arena's engine version; scenes, simulated time and lesson commands.
 - [beginners-api](beginners-api.md): moves that are exact at any lag, the offline simulation, and Python without `await`.
+- [stored-programs](stored-programs.md): versions in the arena's record, and saves that cannot overwrite each other.
 - [baseline](baseline.md): the commit against which later work is measured.
 - [release-measurements](release-measurements.md): the release against the baseline, run by run.
 - [faults-on-separate-machines](faults-on-separate-machines.md): power loss and partitions on real hosts.

@@ -42,3 +42,19 @@ Steps per second of CPU time from Python, `maze` with one rover, three runs on a
 | A drive and a reading of 8 rays at every step | 17,300 to 18,200 |
 
 The second is Python's own cost: formatting the command, its future, and the reading's named tuples. Fast paths for numbers and rays gained 3%.
+
+## Python without `await`
+
+The sandbox has no `SharedArrayBuffer`, so a program cannot block.
+
+| Option | Result |
+|---|---|
+| Pyodide, whose `run_sync` blocks | Not built: 6.4 MB compressed, and it needs a feature that only Chromium has |
+| Make every function a coroutine | Not built: `__init__`, `sorted(key=...)` and comprehensions would break |
+| Make only the functions that reach a wait coroutines | Chosen |
+
+`python_source.ts` finds them by name, as a fixed point, on Lezer's syntax tree, and inserts text without adding lines. Sensor reads do not wait, so they work
+in a comprehension; a `while` loop that reads them gets the wait instead. A wait in a place that cannot have one is a syntax error with its line.
+A waiting function that is passed to a built-in such as `map()` is not detected, and does not run.
+
+Downloads on demand, compressed with gzip: Python 273 kB (interpreter 192, runtime 62, editor mode 19); blocks 197 kB.

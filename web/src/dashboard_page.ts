@@ -13,7 +13,7 @@ import { createElement, getElement, setText, showHeading, showPage } from "./dom
 import { copyShareLink, makeLink, makeRecentReplayLink, type PageLink } from "./links";
 import { describeError, reportError } from "./messages";
 
-const TEMPLATES = [
+export const TEMPLATES = [
   { kind: "demo", name: "Playground", summary: "Crates, balls and chains to push around" },
   { kind: "field", name: "Open field", summary: "Scattered crates and balls, seen from above" },
   { kind: "maze", name: "Maze", summary: "Walls to steer around by hand or by program" },
@@ -72,6 +72,8 @@ export async function openDashboardPage(link: PageLink): Promise<void> {
   );
   // Otherwise choosing the same path again keeps the outdated file.
   sceneInput.onclick = () => (sceneInput.value = "");
+  const openEditor = () => location.assign(makeLink(link.token, { editor: 1 }));
+  getElement("create-form").querySelector(".row")?.append(createButton("Scene editor", openEditor));
   const creationKey = new CreationKey();
   setSubmitAction("create-form", () =>
     showErrorIn("create-error", () => createArena(api, creationKey)),
@@ -89,7 +91,7 @@ async function showErrorIn(elementId: string, action: () => Promise<void>): Prom
   await action().catch((error: unknown) => setText(elementId, describeError(error)));
 }
 
-async function readSceneFile(file: File): Promise<string> {
+export async function readSceneFile(file: File): Promise<string> {
   const bytes = await file.arrayBuffer().catch(() => {
     // Browsers refuse to read a file that was saved again after it was chosen.
     throw new Error(`${file.name} has changed since you chose it. Choose it again.`);

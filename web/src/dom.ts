@@ -67,3 +67,18 @@ export function addShortcutListener(listener: (event: KeyboardEvent) => void): v
     }
   });
 }
+
+/** Firefox caches a failed import for the life of the page, so a repetition needs another URL. */
+export async function importWithRetry<Module>(
+  importModule: () => Promise<Module>,
+): Promise<Module> {
+  try {
+    return await importModule();
+  } catch (error) {
+    const url = /https?:\S+\.js/.exec(String(error))?.[0];
+    if (!url) {
+      throw error;
+    }
+    return import(/* @vite-ignore */ `${url}?time=${Date.now()}`) as Promise<Module>;
+  }
+}

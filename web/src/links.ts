@@ -31,12 +31,16 @@ export interface PageLink extends Link {
   name?: string;
   /** The participant whose rover the camera follows. */
   followedId?: number;
+  /** The page runs a private copy of the arena's scene. */
+  isPractice: boolean;
+  isEditor: boolean;
 }
 
 interface LinkParameters {
   arena?: number;
   experiment?: number;
   replay?: number;
+  editor?: 1;
 }
 
 /**
@@ -62,7 +66,17 @@ export function readPageLink(): PageLink | undefined {
   // The gateway lets no other name replace that of a sign-in token.
   const name = (!linkId && tokenName) || parameters.get("name")?.replace(/^\s+$/, "");
   const followedId = Number(parameters.get("follow")) || undefined;
-  return { ...link, followedId, url, role, isAccount: arenaId === undefined, replayTick, name };
+  const modes = { isPractice: parameters.has("practice"), isEditor: parameters.has("editor") };
+  return {
+    ...link,
+    ...modes,
+    followedId,
+    url,
+    role,
+    isAccount: arenaId === undefined,
+    replayTick,
+    name,
+  };
 }
 
 export function canTeach(role: Role): boolean {

@@ -15,12 +15,15 @@ async function openPage(): Promise<void> {
     return;
   }
   const { arenaId } = link;
-  if (arenaId === undefined) {
+  if (arenaId === undefined && !link.isEditor) {
     return openDashboardPage(link);
   }
   if (link.isAccount) {
     getElement("home").hidden = false;
     getElement("home").onclick = () => location.assign(makeLink(link.token));
+  }
+  if (arenaId === undefined || link.isEditor) {
+    return (await import("./scene_editor/editor_page")).openEditorPage(link);
   }
   if (link.replayTick === undefined && link.experimentId === undefined) {
     return openArenaPage(link, arenaId);

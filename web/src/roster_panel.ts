@@ -11,6 +11,7 @@ import {
 } from "./controls";
 import { createElement, getElement, setText } from "./dom";
 import type { PermissionsMenu } from "./permissions_menu";
+import { showPrograms } from "./program_loader";
 import { getParticipantColor } from "./render/palette";
 import { pollWhileVisible } from "./side_panel";
 
@@ -100,6 +101,7 @@ export class RosterPanel {
       name,
       STATUS_LABELS[student.status],
       createButton("Follow", () => this.camera.followRover(student.id)),
+      createButton("Programs", () => showPrograms(this.api, this.arena.id, student.id, name)),
       createButton("Remove", removeStudent, "danger"),
     );
     const swatch = createElement("span", { className: "swatch" });

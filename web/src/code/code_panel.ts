@@ -1,156 +1,186 @@
-import { indentWithTab } from "@codemirror/commands";
-import { javascript, javascriptLanguage, scopeCompletionSource } from "@codemirror/lang-javascript";
-import { setDiagnostics } from "@codemirror/lint";
-import { oneDark } from "@codemirror/theme-one-dark";
-import { keymap } from "@codemirror/view";
-import { basicSetup, EditorView } from "codemirror";
-import type { Arena } from "tickarena";
-import { setMenuAction } from "../controls";
-import { createElement, getElement, showToast } from "../dom";
+import { Api, type Arena, type ProgramLanguage, type Simulation } from "tickarena";
+import { copyLink } from "../clipboard";
+import { createButton, setMenuAction } from "../controls";
+import { createElement, getElement } from "../dom";
+import type { InputReporter } from "../input_reporter";
+import { makeLink } from "../links";
+import { reportError } from "../messages";
+import { DraftEditor, waitBriefly } from "./draft_editor";
 import { Drafts } from "./drafts";
+import { LANGUAGE_LABELS } from "./editor";
 import { getExamples } from "./examples";
+import { printLine } from "./output_panel";
 import { ProgramRun } from "./program_run";
-import { preloadSandbox } from "./program_sandbox";
-import { FORWARDED_METHODS, type OutputLine } from "./protocol";
+import { fetchPythonFiles, preloadSandbox } from "./program_sandbox";
+import { ProgramSync } from "./program_sync";
+import { showProgramsDialog } from "./programs_dialog";
+import type { OutputLine, PythonFiles } from "./protocol";
 
-/** The oldest line makes room for a further one. */
-const OUTPUT_LINE_COUNT_MAX = 1000;
-const QUERY_METHODS: (keyof Arena)[] = [
-  "castRay",
-  "getBodies",
-  "getBody",
-  "getClock",
-  "getFloorColors",
-  "getJointAngle",
-  "getJoints",
-  "getMatch",
-  "getProperties",
-  "getReading",
-  "getRover",
-  "getScoreboard",
-  "measureRange",
-  "on",
-  "waitForReading",
-  "waitForSteps",
-  "waitForTick",
-];
+export { showProgramsDialog };
 
-function createEditor(drafts: Drafts, defaultSource: string, runProgram: () => void): EditorView {
-  const methods = [...FORWARDED_METHODS, ...QUERY_METHODS].map(
-    (name) => [name, () => undefined] as const,
-  );
-  const scope = { arena: Object.fromEntries(methods), console, Math };
-  let hasWarned = false;
-  let storedSource = drafts.readSource();
-  const saveDraft = (source: string) => {
-    // Writing a loaded draft back could overwrite a still newer one.
-    if (source === storedSource) {
-      return;
-    }
-    storedSource = source;
-    if (!drafts.writeSource(source) && !hasWarned) {
-      hasWarned = true;
-      showToast("This browser does not keep your program. Copy it before you leave the page.");
-    }
-  };
-  const editor = new EditorView({
-    parent: getElement("editor"),
-    doc: storedSource ?? defaultSource,
-    extensions: [
-      keymap.of([{ key: "Mod-Enter", run: () => (runProgram(), true) }, indentWithTab]),
-      basicSetup,
-      javascript(),
-      javascriptLanguage.data.of({ autocomplete: scopeCompletionSource(scope) }),
-      oneDark,
-      EditorView.contentAttributes.of({ "aria-label": "Program" }),
-      EditorView.updateListener.of(
-        ({ docChanged, state }) => docChanged && saveDraft(state.sliceDoc()),
-      ),
-    ],
-  });
-  // Each tab follows the stored draft, so an edit never starts from an outdated one.
-  const loadDraft = () => {
-    const source = drafts.readSource();
-    if (source !== undefined && source !== storedSource) {
-      storedSource = source;
-      editor.dispatch({ changes: { from: 0, to: editor.state.doc.length, insert: source } });
-    }
-  };
-  ["storage", "pageshow", "focus"].forEach((type) => addEventListener(type, loadDraft));
-  return editor;
+export interface CodePanelOptions {
+  /** Replaces the arena as the target of programs. Each run resets it. */
+  practice?: Simulation;
+  inputReporter?: InputReporter;
 }
 
-let isScrollRequested = false;
+/** Edits and runs a program. */
+class CodePanel {
+  private readonly drafts: Drafts;
+  private readonly sync: ProgramSync;
+  private readonly draftEditor: DraftEditor;
+  private readonly languageSelect = createElement(
+    "select",
+    { id: "language", ariaLabel: "Language" },
+    ...Object.entries(LANGUAGE_LABELS).map(([language, label]) => new Option(label, language)),
+  );
+  private readonly exampleSelect = getElement<HTMLSelectElement>("examples");
+  private readonly stopButton = getElement<HTMLButtonElement>("stop-program");
+  private pythonFiles?: PythonFiles;
+  private run?: ProgramRun;
 
-/** Precedes a new line. Reads the layout once per frame, and leaves a reader who has scrolled up. */
-function keepScrolledToEnd(output: HTMLElement): void {
-  if (!isScrollRequested) {
-    isScrollRequested = true;
-    const isAtEnd = output.scrollHeight - output.scrollTop - output.clientHeight < 2;
-    requestAnimationFrame(() => {
-      isScrollRequested = false;
-      if (isAtEnd) {
-        output.scrollTo(0, output.scrollHeight);
+  constructor(
+    private readonly arena: Arena,
+    private readonly options: CodePanelOptions,
+  ) {
+    this.drafts = new Drafts(arena);
+    const api = new Api({ baseUrl: arena.baseUrl, token: arena.identityToken });
+    this.sync = new ProgramSync(api, arena, this.drafts);
+    this.draftEditor = new DraftEditor(this.drafts, this.sync, () => this.runProgram());
+  }
+
+  async start(): Promise<void> {
+    const language =
+      this.drafts.readLanguage() ?? (await waitBriefly(this.sync.listOwnPrograms()))?.[0]?.language;
+    // JavaScript needs no further download.
+    await this.showLanguage(language ?? "javascript").catch(() => this.showLanguage("javascript"));
+    const onclick = () => this.runProgram();
+    Object.assign(getElement("run-program"), { disabled: false, onclick });
+    this.stopButton.onclick = () => this.run?.stop();
+    setMenuAction(
+      this.languageSelect,
+      () =>
+        void this.selectLanguage(this.languageSelect.value as ProgramLanguage).catch(reportError),
+    );
+    setMenuAction(this.exampleSelect, () => this.loadExample());
+    this.exampleSelect.before(this.languageSelect);
+    this.exampleSelect.after(createButton("Programs…", () => this.showPrograms()));
+    getElement("editor").after(this.draftEditor.status);
+  }
+
+  private async selectLanguage(language: ProgramLanguage): Promise<void> {
+    await this.showLanguage(language).catch((cause: unknown) => {
+      const label = LANGUAGE_LABELS[language];
+      throw new Error(`${label} could not be loaded. Try again in a moment.`, { cause });
+    });
+    this.drafts.writeLanguage(language);
+  }
+
+  private async showLanguage(language: ProgramLanguage): Promise<void> {
+    const { draftEditor, languageSelect, exampleSelect } = this;
+    const examples = this.listExamples(language);
+    languageSelect.disabled = true;
+    try {
+      this.pythonFiles ??= language === "python" ? await fetchPythonFiles() : undefined;
+      await draftEditor.showLanguage(language, examples[0][1]);
+    } finally {
+      Object.assign(languageSelect, { disabled: false, value: draftEditor.language });
+    }
+    exampleSelect.replaceChildren(
+      exampleSelect.options[0],
+      ...examples.map(([title, source]) => new Option(title, source)),
+      ...this.drafts
+        .listOtherDrafts(language)
+        .map(([name, source]) => new Option(`My program in “${name}”`, source)),
+    );
+    exampleSelect.value = "";
+  }
+
+  private listExamples(language: ProgramLanguage) {
+    return getExamples(
+      language,
+      this.arena.role === "teacher",
+      this.arena.getMatch()?.starterProgram,
+    );
+  }
+
+  private loadExample(): void {
+    const { editor, language } = this.draftEditor;
+    const isExample = this.listExamples(language).some(([, text]) => text === editor.getSource());
+    if (isExample || confirm("Replace your program?")) {
+      if (!isExample) {
+        // The replaced text remains as an earlier version.
+        this.draftEditor
+          .prepareSave()()
+          .catch(() => undefined);
       }
+      editor.setSource(this.exampleSelect.value);
+    }
+    this.exampleSelect.value = "";
+  }
+
+  private runProgram(): void {
+    const { editor, language } = this.draftEditor;
+    const { practice, inputReporter } = this.options;
+    const previousCompletion = (this.run?.stop() ?? Promise.resolve()).then(
+      () => void practice?.reset(),
+    );
+    getElement("program-output").replaceChildren();
+    const saveProgram = this.draftEditor.prepareSave();
+    // The status shows a failure.
+    saveProgram().catch(() => undefined);
+    this.stopButton.disabled = false;
+    const showLine = (line: OutputLine) => {
+      const { level, text, lineNumber } = line;
+      printLine(
+        language === "blocks" ? { level, text: text.replace("TickarenaError: ", "") } : line,
+      );
+      if (level === "error" && lineNumber && editor === this.draftEditor.editor) {
+        editor.markError(lineNumber, text);
+      }
+    };
+    const run: ProgramRun = new ProgramRun(
+      practice ?? this.arena,
+      { source: editor.prepareRun(), python: language === "python" ? this.pythonFiles : undefined },
+      previousCompletion,
+      (line) => this.run === run && showLine(line),
+      () => {
+        this.stopButton.disabled = true;
+        inputReporter?.setProgram(undefined);
+      },
+    );
+    this.run = run;
+    inputReporter?.setProgram(saveProgram);
+  }
+
+  private showPrograms(): Promise<void> {
+    const { arena, draftEditor } = this;
+    const saveCopy = async () => {
+      const name = prompt("Name of the new program");
+      if (name) {
+        await draftEditor.prepareSave(name)();
+      }
+    };
+    const personalLink = `${makeLink(arena.identityToken)}&${new URLSearchParams({ name: arena.participantName })}`;
+    const copyPersonalLink = () =>
+      copyLink(personalLink, "personal link", "Whoever opens it continues as you.");
+    return showProgramsDialog({
+      api: this.sync.api,
+      arenaId: arena.id,
+      participantId: arena.participantId,
+      title: "My programs",
+      onOpen: async (program) => {
+        await draftEditor.openProgram(program);
+        await this.selectLanguage(program.language);
+      },
+      actions: {
+        "Save as…": saveCopy,
+        ...(arena.role === "student" && { "Link for another device": copyPersonalLink }),
+      },
     });
   }
 }
 
-function printLine(editor: EditorView, { level, text, lineNumber }: OutputLine): void {
-  const output = getElement("program-output");
-  const row = createElement("div", {}, lineNumber ? `Line ${lineNumber}: ${text}` : text);
-  row.dataset.level = level;
-  keepScrolledToEnd(output);
-  output.append(row);
-  if (output.childElementCount > OUTPUT_LINE_COUNT_MAX) {
-    output.firstElementChild?.remove();
-  }
-  if (level === "error" && lineNumber && lineNumber <= editor.state.doc.lines) {
-    const { from, to } = editor.state.doc.line(lineNumber);
-    editor.dispatch(
-      setDiagnostics(editor.state, [{ from, to, severity: "error", message: text }]),
-      { effects: EditorView.scrollIntoView(from) },
-    );
-  }
-}
-
-/** Edits and runs a program. */
-export async function startCodePanel(arena: Arena): Promise<void> {
-  await preloadSandbox();
-  const examples = getExamples(arena.role === "teacher", arena.getMatch()?.starterProgram);
-  const stopButton = getElement<HTMLButtonElement>("stop-program");
-  let run: ProgramRun | undefined;
-  const runProgram = () => {
-    const previousCompletion = run?.stop() ?? Promise.resolve();
-    getElement("program-output").replaceChildren();
-    editor.dispatch(setDiagnostics(editor.state, []));
-    stopButton.disabled = false;
-    const newRun: ProgramRun = new ProgramRun(
-      arena,
-      editor.state.sliceDoc(),
-      previousCompletion,
-      (line) => run === newRun && printLine(editor, line),
-      () => (stopButton.disabled = true),
-    );
-    run = newRun;
-  };
-  const drafts = new Drafts(arena);
-  const editor = createEditor(drafts, examples[0][1], runProgram);
-  Object.assign(getElement("run-program"), { disabled: false, onclick: runProgram });
-  stopButton.onclick = () => run?.stop();
-
-  const select = getElement<HTMLSelectElement>("examples");
-  select.append(
-    ...examples.map(([title, source]) => new Option(title, source)),
-    ...drafts
-      .listOtherDrafts()
-      .map(([name, source]) => new Option(`My program in “${name}”`, source)),
-  );
-  setMenuAction(select, () => {
-    const draft = editor.state.sliceDoc();
-    if (examples.some(([, source]) => source === draft) || confirm("Replace your program?")) {
-      editor.dispatch({ changes: { from: 0, to: draft.length, insert: select.value } });
-    }
-    select.value = "";
-  });
+export async function startCodePanel(arena: Arena, options: CodePanelOptions = {}): Promise<void> {
+  await Promise.all([preloadSandbox(), new CodePanel(arena, options).start()]);
 }

@@ -1,7 +1,16 @@
-import { type Arena, readTokenClaims } from "tickarena";
+import { type Arena, type ProgramLanguage, readTokenClaims } from "tickarena";
 import { readItem, readJsonItem, writeItem } from "../storage";
 
-/** The programs that this browser keeps for one identity: one for each arena. */
+/** The version of a stored program from which a draft continues. */
+export interface DraftOrigin {
+  id: number;
+  name: string;
+  version: number;
+  /** Of that version; undefined if the draft must be saved whatever its text. */
+  source?: string;
+}
+
+/** The programs that this browser keeps for one identity: one for each arena and language. */
 export class Drafts {
   /** Its item has the names of the arenas that have a draft, by id. */
   private readonly identityKey: string;
@@ -17,16 +26,25 @@ export class Drafts {
     this.nameKey = `program:${name}`;
   }
 
-  readSource(): string | undefined {
+  readLanguage(): ProgramLanguage | undefined {
+    return readJsonItem("localStorage", `${this.identityKey}:language`);
+  }
+
+  writeLanguage(language: ProgramLanguage): void {
+    writeItem("localStorage", `${this.identityKey}:language`, JSON.stringify(language));
+  }
+
+  readSource(language: ProgramLanguage): string | undefined {
     return (
-      readItem("localStorage", this.getKey(this.arena.id)) ?? readItem("localStorage", this.nameKey)
+      readItem("localStorage", this.getKey(language)) ??
+      (language === "javascript" ? readItem("localStorage", this.nameKey) : undefined)
     );
   }
 
   /** Returns false if the draft will not survive a reload. */
-  writeSource(source: string): boolean {
+  writeSource(language: ProgramLanguage, source: string): boolean {
     const { id, name } = this.arena;
-    const isStored = writeItem("localStorage", this.getKey(id), source);
+    const isStored = writeItem("localStorage", this.getKey(language), source);
     writeItem(
       "localStorage",
       this.identityKey,
@@ -35,13 +53,21 @@ export class Drafts {
     return isStored;
   }
 
+  readOrigin(language: ProgramLanguage): DraftOrigin | undefined {
+    return readJsonItem("localStorage", this.getOriginKey(language));
+  }
+
+  writeOrigin(language: ProgramLanguage, origin: DraftOrigin): void {
+    writeItem("localStorage", this.getOriginKey(language), JSON.stringify(origin));
+  }
+
   /** The identity's drafts of other arenas, which may have been deleted since. */
-  listOtherDrafts(): [arenaName: string, source: string][] {
+  listOtherDrafts(language: ProgramLanguage): [arenaName: string, source: string][] {
     return Object.entries(this.readArenaNames())
       .filter(([id]) => Number(id) !== this.arena.id)
       .map(([id, name]): [string, string] => [
         name,
-        readItem("localStorage", this.getKey(id)) ?? "",
+        readItem("localStorage", this.getKey(language, id)) ?? "",
       ])
       .filter(([, source]) => source);
   }
@@ -50,7 +76,11 @@ export class Drafts {
     return readJsonItem("localStorage", this.identityKey) ?? {};
   }
 
-  private getKey(arenaId: number | string): string {
-    return `${this.identityKey}:${arenaId}`;
+  private getKey(language: ProgramLanguage, arenaId: number | string = this.arena.id): string {
+    return `${this.identityKey}:${arenaId}${language === "javascript" ? "" : `:${language}`}`;
+  }
+
+  private getOriginKey(language: ProgramLanguage): string {
+    return `${this.getKey(language)}:origin:${this.arena.participantId}`;
   }
 }

@@ -145,8 +145,8 @@ export class ProgramArena extends WorldView {
   }
 
   /** Returns a client that shares the view and the sensors, and closes independently. */
-  createClient(): ProgramArena {
-    return new ProgramArena(this.shared.view, this.callPage, this.shared);
+  createClient(callPage = this.callPage): ProgramArena {
+    return new ProgramArena(this.shared.view, callPage, this.shared);
   }
 
   /** The page stays connected. */

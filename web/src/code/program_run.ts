@@ -5,6 +5,7 @@ import {
   FORWARDED_METHODS,
   type OutputLine,
   type PageMessage,
+  type Program,
   type ViewCopy,
   type WorkerMessage,
 } from "./protocol";
@@ -37,13 +38,15 @@ export class ProgramRun {
   /** The program starts after `previousCompletion`, so that no earlier brake replaces its drive. */
   constructor(
     private readonly arena: Arena,
-    source: string,
+    program: Program,
     private readonly previousCompletion: Promise<void>,
     private readonly printLine: (line: OutputLine) => void,
     private readonly onEnd: () => void,
   ) {
     this.heldCommands = new HeldCommands(arena);
-    void this.waitForBrake(previousCompletion).then(() => this.completion ?? this.startRun(source));
+    void this.waitForBrake(previousCompletion).then(
+      () => this.completion ?? this.startRun(program),
+    );
   }
 
   stop(): Promise<void> {
@@ -57,7 +60,7 @@ export class ProgramRun {
     return this.completion;
   }
 
-  private startRun(source: string): void {
+  private startRun(program: Program): void {
     const { arena } = this;
     const failWithText = (text: string) => this.failRun({ level: "error", text });
     const reportClosure = () =>
@@ -71,7 +74,7 @@ export class ProgramRun {
       arena.on("status", () => this.sendView()),
       arena.on("close", reportClosure),
     ];
-    this.sendMessage({ type: "start", source });
+    this.sendMessage({ type: "start", ...program });
     this.sendView();
   }
 
@@ -143,6 +146,9 @@ export class ProgramRun {
       const result: unknown = Reflect.apply(this.arena[method], this.arena, parameters);
       if (method === "enableSensors") {
         this.sensorParameters = JSON.stringify(parameters);
+      } else if (method === "moveRover") {
+        // A zero drive also ends a move.
+        this.heldCommands.addCommand("drive", {}, result as Promise<CommandOutcome>);
       } else if (method === "drive" || method === "applyForce" || method === "dragBody") {
         this.heldCommands.addCommand(
           // A zero force also cancels a drag.

@@ -1,6 +1,8 @@
+import pythonWasmUrl from "@micropython/micropython-webassembly-pyscript/micropython.wasm?url";
 import { createElement } from "../dom";
 import workerUrl from "./program_worker.ts?worker&url";
-import type { PageMessage, WorkerMessage } from "./protocol";
+import type { PageMessage, PythonFiles, WorkerMessage } from "./protocol";
+import pythonScriptUrl from "./python_runtime.ts?worker&url";
 
 const HEARTBEAT_INTERVAL_MS = 1000;
 /** Heartbeats are counted, not timed, so that a frozen or throttled page reports no crash. */
@@ -14,6 +16,15 @@ let workerScript: string | undefined;
 async function fetchWorkerScript(): Promise<string | undefined> {
   const response = await fetch(workerUrl);
   return response.ok ? response.text() : undefined;
+}
+
+export async function fetchPythonFiles(): Promise<PythonFiles> {
+  const responses = await Promise.all([fetch(pythonScriptUrl), fetch(pythonWasmUrl)]);
+  const failure = responses.find(({ ok }) => !ok);
+  if (failure) {
+    throw new Error(`${failure.url} has status=${failure.status}`);
+  }
+  return { script: await responses[0].text(), wasmFile: await responses[1].arrayBuffer() };
 }
 
 function loadFrame(frame: HTMLIFrameElement): Promise<unknown> {

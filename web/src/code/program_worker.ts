@@ -7,15 +7,26 @@ import {
   BodyColumn,
   type CommandOutcome,
   JOINT_KINDS,
+  Robot,
   SHAPES,
   TickarenaError,
   TICKS_PER_SECOND,
 } from "tickarena";
+import { type RobotArena, RobotSensors } from "../../../sdk/typescript/src/robot";
 import { formatValue } from "./format_value";
 import { ProgramArena } from "./program_arena";
 import { LINE_LENGTH_MAX, ProgramOutput } from "./program_output";
+import { createProgramRobot } from "./program_robot";
 import { compileProgram, findLineNumber } from "./program_source";
-import type { ForwardedMethod, OutputLine, PageMessage, ViewCopy, WorkerMessage } from "./protocol";
+import type {
+  ForwardedMethod,
+  OutputLine,
+  PageMessage,
+  Program,
+  ViewCopy,
+  WorkerMessage,
+} from "./protocol";
+import type { RunPython } from "./python_runtime";
 
 /** A further call throws, so that a loop without `await` cannot flood the page. */
 const PENDING_CALL_COUNT_MAX = 256;
@@ -33,7 +44,9 @@ const output = new ProgramOutput((line) => sendMessage({ type: "output", line })
 let pagePort: MessagePort;
 /** Defined from the first view on, with which the program starts. */
 let arena: ProgramArena | undefined;
-let source: string;
+let program: Program;
+/** Has the stack of the program's last call of `robot`. */
+let robotCallError = new Error();
 let lastCallId = 0;
 let hasReturned = false;
 /** Defined while an outdated view is being replaced. The results must follow the new one. */
@@ -53,28 +66,34 @@ function exitWithError(error: unknown, lineNumber = findLineNumber(error)): void
   exitProgram({ level: "error", text, lineNumber });
 }
 
-/** Programs rarely await a command, so one without effect is reported, once for each line. */
-function warnAboutOutcome(method: string, outcome?: CommandOutcome, lineNumber?: number): void {
-  if (outcome?.status === "refused" || outcome?.status === "failed") {
-    const key = `${lineNumber} ${outcome.code}`;
-    if (!warnings.has(key)) {
-      warnings.add(key);
-      const cause =
-        outcome.status === "refused" ? outcome.message : outcome.code.replaceAll("_", " ");
-      output.printLine({
-        level: "warning",
-        text: `${method}() had no effect: ${cause}`,
-        lineNumber,
-      });
-    }
+function warnOnce(cause: string, text: string, lineNumber?: number): void {
+  const key = `${lineNumber} ${cause}`;
+  if (!warnings.has(key)) {
+    warnings.add(key);
+    output.printLine({ level: "warning", text, lineNumber });
   }
 }
 
-function callPage(method: ForwardedMethod, parameters: unknown[]): Promise<unknown> {
+/** Programs rarely await a command, so one without effect is reported, once for each line. */
+function warnAboutOutcome(method: string, outcome?: CommandOutcome, lineNumber?: number): void {
+  if (outcome?.status === "refused" || outcome?.status === "failed") {
+    const cause =
+      outcome.status === "refused" ? outcome.message : outcome.code.replaceAll("_", " ");
+    const text =
+      method === "moveRover" ? "The move was not completed" : `${method}() had no effect`;
+    warnOnce(outcome.code, `${text}: ${cause}`, lineNumber);
+  }
+}
+
+function callPage(
+  method: ForwardedMethod,
+  parameters: unknown[],
+  isRobot = false,
+): Promise<unknown> {
   if (pendingCalls.size >= PENDING_CALL_COUNT_MAX) {
     throw new Error("too many commands at once; add `await arena.waitForTick(3)` to the loop");
   }
-  const [callId, callError] = [++lastCallId, new Error()];
+  const [callId, callError] = [++lastCallId, isRobot ? robotCallError : new Error()];
   const lineNumber = findLineNumber(callError);
   sendMessage({ type: "call", callId, method, parameters });
   return new Promise((resolve, reject) =>
@@ -83,7 +102,14 @@ function callPage(method: ForwardedMethod, parameters: unknown[]): Promise<unkno
         const failure = code ? new TickarenaError(code, error) : new Error(error);
         return reject(Object.assign(failure, { stack: callError.stack }));
       }
-      warnAboutOutcome(method, value as CommandOutcome | undefined, lineNumber);
+      const outcome = value as CommandOutcome | undefined;
+      // Robot throws for a refused move, returns a missed grip, and drives past the end of a round.
+      const isExpected =
+        (outcome?.status === "refused" && method === "moveRover") ||
+        (outcome?.status === "failed" &&
+          (outcome.code === "out_of_reach" ||
+            (outcome.code === "wrong_phase" && method === "drive")));
+      warnAboutOutcome(method, isRobot && isExpected ? undefined : outcome, lineNumber);
       resolve(value);
     }),
   );
@@ -141,15 +167,36 @@ async function runProgram(view: ViewCopy): Promise<void> {
     BodyColumn,
     joinArena,
     JOINT_KINDS,
+    Robot,
     SHAPES,
     TickarenaError,
     TICKS_PER_SECOND,
   };
-  Object.assign(self, sdkExports, { arena, process: { argv: [] } });
+  const robotArena = arena.createClient((method, parameters) =>
+    callPage(method, parameters, true),
+  ) as unknown as RobotArena;
+  const robot = createProgramRobot(robotArena, (callError, isBusy) => {
+    robotCallError = callError;
+    if (isBusy) {
+      warnOnce(
+        "busy",
+        "The robot is still busy. Write `await` before each of its calls.",
+        findLineNumber(callError),
+      );
+    }
+  });
+  Object.assign(self, sdkExports, { arena, robot, process: { argv: [] } });
   Object.assign(crypto, { randomUUID: generateUuid });
   trackTimers();
   listStoresAsEmpty();
-  await compileProgram(source, sdkExports)();
+  const { source, python } = program;
+  if (python) {
+    globalThis.eval(python.script);
+    const runPython = Reflect.get(self, "runPython") as RunPython;
+    await runPython(source, python.wasmFile, robot, new RobotSensors(robotArena));
+  } else {
+    await compileProgram(source, sdkExports)();
+  }
   hasReturned = true;
 }
 
@@ -181,7 +228,7 @@ function handleView(view: ViewCopy): void {
 
 function handleMessage({ data: message }: MessageEvent<PageMessage>): void {
   if (message.type === "start") {
-    source = message.source;
+    program = message;
   } else if (message.type === "result") {
     handleResult(message);
   } else if (hasReturned && !arena?.hasListeners && pendingCalls.size + timerIds.size === 0) {

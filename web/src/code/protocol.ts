@@ -7,6 +7,7 @@ export const FORWARDED_METHODS = [
   "claimRover",
   "returnRover",
   "drive",
+  "moveRover",
   "setMotor",
   "setGripper",
   "startRound",
@@ -55,8 +56,21 @@ export interface OutputLine {
   lineNumber?: number;
 }
 
+/** The worker has no network access, so the page downloads these. */
+export interface PythonFiles {
+  /** The bundle of python_runtime.ts. */
+  script: string;
+  wasmFile: ArrayBuffer;
+}
+
+export interface Program {
+  /** JavaScript, unless `python` is set. */
+  source: string;
+  python?: PythonFiles;
+}
+
 export type PageMessage =
-  | { type: "start"; source: string }
+  | ({ type: "start" } & Program)
   | { type: "view"; view: ViewCopy }
   | { type: "result"; callId: number; value?: unknown; error?: string; code?: ErrorCode };
 

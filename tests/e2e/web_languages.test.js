@@ -1,0 +1,107 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { clickButton, joinInBrowser, saveScreenshot, useClusterAndBrowser } from "./browser.js";
+
+const fixture = useClusterAndBrowser();
+const SCENE = { kind: "empty", rover_starts: [{ position: [0, 0] }] };
+
+async function openEditor(t, language) {
+  const links = await fixture.cluster.createArena(SCENE);
+  const [page] = await joinInBrowser(t, fixture.browser, [links.student]);
+  await clickButton(page, "Code");
+  await page.getByLabel("Language").selectOption(language);
+  await page.locator("#language:enabled").waitFor();
+  return page;
+}
+
+async function runProgram(page, source, pattern = /Finished|Error/) {
+  if (source !== undefined) {
+    await page.getByRole("textbox", { name: "Program" }).fill(source);
+  }
+  await clickButton(page, "Run");
+  await page.getByLabel("Output").getByText(pattern).first().waitFor();
+  return page.getByLabel("Output").innerText();
+}
+
+test("Python waits without await, wherever a beginner puts a call", async (t) => {
+  const page = await openEditor(t, "Python");
+  const source = `import time
+from tickarena import robot
+class Driver:
+    def __init__(self, step):
+        self.step = step + robot.get_x()
+    def advance(self, count):
+        return count == 0 or robot.drive_distance(self.step, speed=3) and self.advance(count - 1)
+def approach(limit):
+    robot.set_wheel_speeds(1, 1)
+    while robot.get_x() < limit: pass
+    robot.stop_wheels()
+def turn(): robot.turn_degrees(degrees=90)
+print(Driver(0.25).advance(2), round(robot.get_x(), 1))
+approach(1)
+{"left": turn}["left"]()
+time.sleep(0.1)
+print(robot.get_x() >= 1, f"{robot.get_heading():.0f}"[:1] in "89", robot.close_gripper.__name__ != "")
+print(sorted([robot.measure_distance(a) > 1 for a in (0, 90)], key=lambda v: v), end="!")`;
+  assert.equal(
+    await runProgram(page, source),
+    "True 0.5\nTrue True True\n[True, True]!\nFinished.",
+  );
+
+  for (const [faultySource, expected] of [
+    ["def f():\n    robot.wait_seconds(0)\n    1 / 0\nf()", /^Line 3: ZeroDivisionError/],
+    ["x = 1\nif x\n    pass", /^Line 2: SyntaxError/],
+    ["\nrobot.drive_distance('far')", /^Line 2: ValueError: distance=far must be a number/],
+    ["\n\nrobot.turn_degrees(angle=3)", /^Line 3: TypeError: turn_degrees\(\) takes/],
+    ["\n[robot.turn_degrees(a) for a in (1, 2)]", /^Line 2: SyntaxError: turn_degrees\(\) waits/],
+  ]) {
+    assert.match(await runProgram(page, faultySource), expected);
+  }
+  await page.locator(".cm-lintRange-error").first().waitFor();
+  await saveScreenshot(page, "python");
+  await runProgram(page, "print('spinning')\nwhile True: pass", "spinning");
+  await clickButton(page, "Stop");
+  await page.getByLabel("Output").getByText("Stopped.").waitFor();
+});
+
+test("Stop ends a move, and a missing await is reported at its line", async (t) => {
+  const page = await openEditor(t, "JavaScript");
+  const source = "robot.turnDegrees(0);\nawait robot.driveDistance(5, 0.1);";
+  await runProgram(page, source, "Line 2: The robot is still busy");
+  await page.waitForFunction(() => arena.getRover().x > 0.02);
+  await clickButton(page, "Stop");
+  await page.getByLabel("Output").getByText("Stopped.").waitFor();
+  const readX = () => page.evaluate(() => arena.waitForSteps(20).then(() => arena.getRover().x));
+  assert.equal(await readX(), await readX());
+  assert.match(await runProgram(page, "\nawait robot.readFloorColor(2);"), /^Line 2: .*sensor=2/);
+});
+
+test("blocks are dragged from the toolbox, run, kept, and marked on an error", async (t) => {
+  const page = await openEditor(t, "Blocks");
+  const findBlock = (type) => page.locator(`#editor .blocklyWorkspace .${type}`).first();
+  const editField = async (block, text) => {
+    await block.locator("> .math_number .blocklyText").first().click();
+    await page.keyboard.type(`${text}\n`);
+  };
+  await editField(findBlock("controls_repeat_ext"), "1");
+  await editField(findBlock("robot_drive_distance"), "0.5");
+  assert.equal(await runProgram(page), "Finished.");
+  const { x, angle } = await page.evaluate(() => arena.getRover());
+  assert.deepEqual([x.toFixed(1), angle.toFixed(1)], ["0.5", "1.6"]);
+
+  await page.locator(".blocklyToolboxCategory", { hasText: "Drive" }).click();
+  const { x: left, y: top } = await page
+    .locator(".blocklyFlyout .robot_set_wheel_speeds")
+    .boundingBox();
+  await page.mouse.move(left + 10, top + 15);
+  await page.mouse.down();
+  await page.mouse.move(left + 150, top + 130, { steps: 4 });
+  await page.mouse.up();
+  await editField(findBlock("robot_set_wheel_speeds"), "11");
+  assert.match(await runProgram(page, undefined, "left="), /^left=11 must be from -10 to 10/);
+  await page.locator(".robot_set_wheel_speeds > .blocklyWarningIcon").waitFor();
+  await saveScreenshot(page, "blocks");
+  await page.reload();
+  await clickButton(page, "Code");
+  await findBlock("robot_set_wheel_speeds").getByText("11").waitFor();
+});

@@ -1,0 +1,133 @@
+import "blockly/blocks";
+import * as Blockly from "blockly/core";
+import { javascriptGenerator, Order } from "blockly/javascript";
+import * as messages from "blockly/msg/en";
+import type { Editor, EditorOptions } from "./editor";
+import { TOOLBOX } from "./robot_blocks";
+
+const BLOCK_ID_PREFIX = "// block ";
+
+Blockly.setLocale(messages as unknown as Record<string, string>);
+const THEME = Blockly.Theme.defineTheme("dark", {
+  name: "dark",
+  base: Blockly.Themes.Classic,
+  componentStyles: {
+    workspaceBackgroundColour: "#0a101c",
+    toolboxBackgroundColour: "#1b2740",
+    toolboxForegroundColour: "#e8eef9",
+    flyoutBackgroundColour: "#26344f",
+    flyoutForegroundColour: "#e8eef9",
+    scrollbarColour: "#93a2bd",
+  },
+});
+
+// Each statement follows a line that names its block, and each function may wait.
+const { forBlock } = javascriptGenerator;
+const generateCall = forBlock.procedures_callreturn;
+javascriptGenerator.STATEMENT_PREFIX = `${BLOCK_ID_PREFIX}%1\n`;
+javascriptGenerator.addReservedWords("robot,console");
+forBlock.procedures_callreturn = (block, generator) => [
+  `(await ${generateCall(block, generator)?.[0]})`,
+  Order.ATOMIC,
+];
+forBlock.text_print = (block, generator) =>
+  `console.log(${generator.valueToCode(block, "TEXT", Order.NONE)});\n`;
+
+function generateProgram(workspace: Blockly.Workspace): string {
+  // A user's function has a block, and so an id on its first line. Blockly's own helpers have none.
+  return javascriptGenerator
+    .workspaceToCode(workspace)
+    .replace(new RegExp(`^function (?=.*\\n *${BLOCK_ID_PREFIX})`, "gm"), "async function ");
+}
+
+/** The source is Blockly's JSON, without the ids of blocks, which would not compress. */
+export function createBlockEditor({ parent, source, onChange }: EditorOptions): Editor {
+  const workspace = Blockly.inject(parent, {
+    toolbox: onChange && TOOLBOX,
+    readOnly: !onChange,
+    renderer: "zelos",
+    theme: THEME,
+    media: "blockly/",
+    sounds: false,
+    trashcan: false,
+    comments: false,
+    move: { drag: true, wheel: true, scrollbars: true },
+    zoom: { startScale: 0.7, pinch: true, wheel: true },
+  });
+  const resizeObserver = new ResizeObserver(() => Blockly.svgResize(workspace));
+  resizeObserver.observe(parent);
+  const serializeBlocks = () =>
+    JSON.stringify({
+      ...Blockly.serialization.workspaces.save(workspace),
+      blocks: {
+        blocks: workspace
+          .getTopBlocks(true)
+          .map((block) =>
+            Blockly.serialization.blocks.save(block, { addCoordinates: true, saveIds: false }),
+          )
+          .filter(Boolean),
+      },
+    });
+  // Until an edit, the source stays as it was given, so that opening it is not a change.
+  let currentSource = source;
+  let serializedBlocks: string;
+  const loadBlocks = () => {
+    try {
+      Blockly.serialization.workspaces.load(JSON.parse(currentSource || "{}") as object, workspace);
+    } finally {
+      serializedBlocks = serializeBlocks();
+    }
+  };
+  const getSource = () => {
+    const blocks = workspace.isDragging() ? serializedBlocks : serializeBlocks();
+    if (blocks !== serializedBlocks) {
+      currentSource = serializedBlocks = blocks;
+      onChange?.(currentSource);
+    }
+    return currentSource;
+  };
+  const destroy = () => {
+    resizeObserver.disconnect();
+    workspace.dispose();
+  };
+  try {
+    loadBlocks();
+  } catch (cause) {
+    destroy();
+    throw new Error("This program's blocks are damaged.", { cause });
+  }
+  workspace.addChangeListener((event) => {
+    if (!event.isUiEvent || event instanceof Blockly.Events.BlockDrag) {
+      getSource();
+    }
+  });
+  let programLines: string[] = [];
+  return {
+    getSource,
+    setSource(newSource) {
+      currentSource = newSource;
+      loadBlocks();
+      onChange?.(currentSource);
+    },
+    prepareRun() {
+      workspace.highlightBlock(null);
+      workspace.getAllBlocks().forEach((block) => block.setWarningText(null, "run"));
+      programLines = generateProgram(workspace).split("\n");
+      return programLines.join("\n");
+    },
+    markError(lineNumber, text) {
+      const idLine = programLines
+        .slice(0, lineNumber)
+        .map((line) => line.trim())
+        .filter((line) => line.startsWith(BLOCK_ID_PREFIX))
+        .at(-1);
+      const block = workspace.getBlockById(idLine?.slice(BLOCK_ID_PREFIX.length + 1, -1) ?? "");
+      if (block) {
+        block.setWarningText(text, "run");
+        workspace.highlightBlock(block.id);
+        workspace.scrollBoundsIntoView(block.getBoundingRectangleWithoutChildren());
+      }
+    },
+    destroy,
+  };
+}

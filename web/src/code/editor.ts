@@ -1,0 +1,40 @@
+import type { ProgramLanguage } from "tickarena";
+import { importWithRetry } from "../dom";
+import * as javascriptMode from "./javascript_mode";
+import { createTextEditor } from "./text_editor";
+
+export const LANGUAGE_LABELS: Record<ProgramLanguage, string> = {
+  blocks: "Blocks",
+  python: "Python",
+  javascript: "JavaScript",
+};
+
+export interface EditorOptions {
+  parent: HTMLElement;
+  source: string;
+  /** Omitted for a read-only editor. It follows the user's edits and setSource(). */
+  onChange?: (source: string) => void;
+  onRun?: () => void;
+}
+
+export interface Editor {
+  getSource(): string;
+  setSource(source: string): void;
+  /** Clears the marked error, and returns the JavaScript or Python to run. */
+  prepareRun(): string;
+  /** Shows an error at a line of the last prepareRun(). */
+  markError(lineNumber: number, text: string): void;
+  destroy(): void;
+}
+
+/** Blocks and Python are downloaded on demand. */
+export async function loadEditor(
+  language: ProgramLanguage,
+): Promise<(options: EditorOptions) => Editor> {
+  if (language === "blocks") {
+    return (await importWithRetry(() => import("./block_editor"))).createBlockEditor;
+  }
+  const { extensions } =
+    language === "python" ? await importWithRetry(() => import("./python_mode")) : javascriptMode;
+  return (options) => createTextEditor(options, extensions);
+}
