@@ -7,6 +7,7 @@ import {
   clickWorld,
   createProfile,
   downloadWithButton,
+  openWithButton,
   saveScreenshot,
   toPagePoint,
   useClusterAndBrowser,
@@ -73,4 +74,11 @@ test("a teacher draws a delivery lesson, previews it, and creates its arena", as
   await clickButton(page, "Create arena");
   await waitForStatus(page, "Live");
   assert.equal(await page.evaluate(() => arena.getMatch().title), "Post <office>");
+
+  await page.evaluate(() => arena.spawnBody({ shape: "circle", radius: 0.4, x: 1, y: -4 }));
+  const copy = await openWithButton(page, "Save this state as a scene…");
+  await waitForBodyCount(copy, 7);
+  await clickButton(copy, "Select");
+  await clickWorld(copy, { x: 3, y: 0 });
+  assert.match(await copy.getByLabel("Rule").inputValue(), /^Depot/);
 });

@@ -1,17 +1,21 @@
-import { Api, type Arena } from "tickarena";
+import { Api, type Arena, type Simulation } from "tickarena";
 import { ApprovedNames } from "./approved_names";
 import { CameraControls } from "./camera_controls";
+import type { CodePanelOptions } from "./code/code_panel";
 // Loaded with the page, because a style sheet that fails to load on demand is not requested again.
 import "./code/code_panel.css";
 import { setAction } from "./controls";
-import { addShortcutListener, getElement, showHeading, showPage } from "./dom";
+import { addShortcutListener, getElement, showHeading, showPage, showToast } from "./dom";
 import { ExperimentPanel } from "./experiment_panel";
+import { InputReporter } from "./input_reporter";
 import { joinWithStoredIdentity } from "./join_page";
-import { makeRecentReplayLink, type PageLink } from "./links";
+import { makeLink, makeRecentReplayLink, type PageLink } from "./links";
 import { MatchDisplay } from "./match_display";
-import { reportOutcome } from "./messages";
+import { describeError, reportOutcome } from "./messages";
 import { PermissionsMenu } from "./permissions_menu";
 import { PointerTools } from "./pointer_tools";
+import { setPracticeMode, startPractice } from "./practice";
+import { importCodePanel } from "./program_loader";
 import { Playback } from "./render/playback";
 import { Renderer } from "./render/renderer";
 import { RosterPanel } from "./roster_panel";
@@ -52,6 +56,8 @@ function startPanels(link: PageLink, arena: Arena, camera: CameraControls) {
   if (arena.getMatch()) {
     new RoundPanel(api, arena);
   }
+  getElement("save-scene").onclick = () =>
+    openInNewTab(makeLink(link.token, { arena: arena.id, editor: 1 }));
   startSharePanel(api, arena.id);
   experiments.addRecorder(arena);
   getElement("open-replay").hidden = false;
@@ -60,23 +66,7 @@ function startPanels(link: PageLink, arena: Arena, camera: CameraControls) {
   return new RosterPanel(api, arena, camera, new PermissionsMenu(api, arena));
 }
 
-/** Firefox caches a failed import for the life of the page, so a repetition needs another URL. */
-async function importCodePanel(): Promise<typeof import("./code/code_panel")> {
-  try {
-    return await import("./code/code_panel");
-  } catch (error) {
-    const url = /https?:\S+\.js/.exec(String(error))?.[0];
-    if (!url) {
-      throw error;
-    }
-    return import(/* @vite-ignore */ `${url}?time=${Date.now()}`) as ReturnType<
-      typeof importCodePanel
-    >;
-  }
-}
-
-/** The editor is loaded on demand, so that joining a lesson does not download it. */
-function addCodeToggle(arena: Arena): void {
+function addCodeToggle(arena: Arena, options: CodePanelOptions): void {
   const [toggle, panel, otherToggle] = ["code-toggle", "code-panel", "panel-toggle"].map(
     getElement<HTMLElement>,
   );
@@ -89,10 +79,7 @@ function addCodeToggle(arena: Arena): void {
   otherToggle.addEventListener("click", () => setOpen(false));
   setAction("code-toggle", async () => {
     if (!isStarted) {
-      const { startCodePanel } = await importCodePanel().catch((cause: unknown) => {
-        throw new Error("The editor could not be loaded. Try again in a moment.", { cause });
-      });
-      await startCodePanel(arena);
+      await (await importCodePanel()).startCodePanel(arena, options);
       isStarted = true;
     }
     if (otherToggle.ariaExpanded === "true") {
@@ -102,7 +89,7 @@ function addCodeToggle(arena: Arena): void {
   });
 }
 
-function addGripperButton(arena: Arena): void {
+function addGripperButton(arena: Arena, onInput: () => void): void {
   const button = getElement("gripper");
   const isHolding = () =>
     arena
@@ -111,39 +98,69 @@ function addGripperButton(arena: Arena): void {
         ({ participantId, heldBodyId }) => participantId === arena.participantId && heldBodyId,
       );
   button.hidden = false;
-  button.onclick = () => reportOutcome(arena.setGripper(!isHolding()));
+  button.onclick = () => {
+    reportOutcome(arena.setGripper(!isHolding()));
+    onInput();
+  };
   addShortcutListener(({ key, repeat }) => key.toLowerCase() === "g" && !repeat && button.click());
   arena.on("tick", () => (button.ariaPressed = String(isHolding())));
 }
 
+/** Returns the private simulation, if the link asks for one and it could be started. */
+async function addPracticeToggle(link: PageLink, arena: Arena): Promise<Simulation | undefined> {
+  const reportFailure = (error: unknown) =>
+    void showToast(`Practice could not be started. ${describeError(error)}`);
+  const practice = link.isPractice ? await startPractice(arena).catch(reportFailure) : undefined;
+  const toggle = getElement("practice-toggle");
+  toggle.hidden = false;
+  toggle.onclick = () => setPracticeMode(!practice);
+  if (practice) {
+    toggle.textContent = "Back to the class";
+    arena.on("tick", () => {
+      if (arena.getScoreboard()?.phase === "countdown") {
+        showToast("Your class is starting a round.");
+      }
+    });
+  }
+  return practice;
+}
+
 export async function openArenaPage(link: PageLink, arenaId: number): Promise<void> {
-  const [arena, renderer] = await Promise.all([
+  const [liveArena, renderer] = await Promise.all([
     joinWithStoredIdentity(link, arenaId),
     Renderer.create(getElement("stage")),
   ]);
+  const practice =
+    liveArena.role === "spectator" ? undefined : await addPracticeToggle(link, liveArena);
+  const arena = practice ?? liveArena;
   // For the browser's console and for tests.
   Object.assign(window, { arena, camera: renderer.camera });
 
-  showHeading(arena.name, arena.participantName || ROLE_LABELS[arena.role]);
+  showHeading(liveArena.name, liveArena.participantName || ROLE_LABELS[liveArena.role]);
   showPage("arena-page");
-  startStatusBar(arena);
+  startStatusBar(arena, practice && "Practice");
   const cameraControls = new CameraControls(renderer, arena);
   let tools: PointerTools | undefined;
   if (arena.role !== "spectator") {
     getElement("participant-controls").hidden = false;
     tools = new PointerTools(arena, renderer.camera);
     cameraControls.setGestureHandler(tools);
-    startSteering(arena);
-    addCodeToggle(arena);
+    const inputReporter = !practice && arena.getMatch() ? new InputReporter(arena) : undefined;
+    const reportKeys = () => inputReporter?.reportKeys();
+    startSteering(arena, reportKeys);
+    addCodeToggle(liveArena, { practice, inputReporter });
     if (arena.getMatch()?.gripperReach) {
-      addGripperButton(arena);
+      addGripperButton(arena, reportKeys);
     }
     getElement("return-rover").hidden = false;
     getElement("return-rover").onclick = () => reportOutcome(arena.returnRover());
   }
-  const roster = startPanels(link, arena, cameraControls);
+  const roster = practice ? undefined : startPanels(link, arena, cameraControls);
+  if (practice?.getMatch()) {
+    showSidePanel("Match", [], false);
+  }
   const matchDisplay = arena.getMatch() && new MatchDisplay(arena, cameraControls);
-  const nameSource = roster ?? (matchDisplay && new ApprovedNames(arena));
+  const nameSource = roster ?? (matchDisplay && !practice ? new ApprovedNames(arena) : undefined);
   if (link.followedId) {
     cameraControls.followRover(link.followedId);
   }
@@ -170,4 +187,7 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
     });
   };
   drawFrame();
+  if (practice) {
+    getElement("code-toggle").click();
+  }
 }

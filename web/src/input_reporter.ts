@@ -15,7 +15,7 @@ export class InputReporter {
     arena.on("tick", () => this.reportProgram());
   }
 
-  /** Follows each use of the keys, the joystick or the pointer to move something. */
+  /** Follows each use of the keys, the joystick or the gripper's button. */
   reportKeys(): void {
     const round = this.findRound();
     if (round !== undefined && round !== this.keyRound) {

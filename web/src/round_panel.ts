@@ -5,7 +5,9 @@ import { createElement, getElement, setText } from "./dom";
 import { makeLink } from "./links";
 import { describePlayer, formatRank, getPlayerName } from "./match_display";
 import { reportOutcome } from "./messages";
+import { showPrograms } from "./program_loader";
 
+const WITH_INPUTS = { hasInputs: true };
 const TEAM_PARTICIPANT_LIMIT = 300;
 
 /** A teacher's controls of a match: rounds, team links, results and approved names. */
@@ -31,12 +33,14 @@ export class RoundPanel {
     getElement("team-links").append(
       ...(arena.getMatch()?.teams ?? []).map(({ name }) => this.createLinkButton(name)),
     );
-    setAction("show-results", async () => this.showResults(await api.getResults(arena.id)));
+    setAction("show-results", async () =>
+      this.showResults(await api.getResults(arena.id, undefined, WITH_INPUTS)),
+    );
     getElement("show-teams").hidden = !arena.getMatch()?.teams.length;
     setAction("show-teams", () => this.showTeams());
     setAction("show-names", () => this.showNames());
     setAction("download-results", async () =>
-      downloadFile(`${arena.name} results.csv`, await api.exportResults(arena.id)),
+      downloadFile(`${arena.name} results.csv`, await api.exportResults(arena.id, WITH_INPUTS)),
     );
     getElement("close-match-dialog").onclick = () => this.dialog.close();
   }
@@ -76,7 +80,7 @@ export class RoundPanel {
       [-1, 1].map((amount) =>
         createButton(amount > 0 ? "+1" : "−1", async () => {
           await api.adjustScore(arena.id, { ...target, round, amount });
-          this.showResults(await api.getResults(arena.id), round);
+          this.showResults(await api.getResults(arena.id, undefined, WITH_INPUTS), round);
         }),
       );
     const omission = results.omittedRoundCount
@@ -98,7 +102,12 @@ export class RoundPanel {
         ...players.map((player) =>
           createRow(
             `${formatRank(player, players)}${player.name || getPlayerName(player)}`,
-            describePlayer(player),
+            describePlayer(player) + (player.usesKeys ? " · used keys" : ""),
+            ...(player.programs ?? []).map((program) =>
+              createButton(`${program.name} v${program.version}`, () =>
+                showPrograms(api, arena.id, player.participantId, player.name, program),
+              ),
+            ),
             ...(player.isInherited
               ? []
               : createCorrections({ participantId: player.participantId })),

@@ -46,7 +46,7 @@ const TEACHER_PAUSE_TEXT: StatusText = {
 const FIGURE_INTERVAL_TICKS = 30;
 
 /** Keeps the tick, the state hash and the status in the page's header current. */
-export function startStatusBar(arena: Arena): void {
+export function startStatusBar(arena: Arena, liveLabel = "Live"): void {
   let closeText: string | undefined;
   const showFigures = () => {
     setText("tick", String(arena.tickInfo.tick));
@@ -59,7 +59,7 @@ export function startStatusBar(arena: Arena): void {
       level,
       banner = closeText,
     } = isTeacherPause ? TEACHER_PAUSE_TEXT : STATUS_TEXTS[arena.status];
-    setText("status", label);
+    setText("status", label === STATUS_TEXTS.live.label ? liveLabel : label);
     getElement("status").dataset.level = level;
     setText("banner", banner ?? "");
     getElement("banner").hidden = banner === undefined;

@@ -23,8 +23,8 @@ const SEND_INTERVAL_MS = 80;
 /** Outlasts a few late commands, but stops the rover soon after a lost connection. */
 const HOLD_TICKS = 24;
 
-/** Steers the participant's rover by keyboard and by the touch joystick. */
-export function startSteering(arena: Arena): void {
+/** Steers the participant's rover by keyboard and by the touch joystick, and then calls `onInput`. */
+export function startSteering(arena: Arena, onInput?: () => void): void {
   const pressedKeys = new Set<string>();
   let joystick: Vector = { x: 0, y: 0 };
   let wasSteering = false;
@@ -38,6 +38,7 @@ export function startSteering(arena: Arena): void {
     const isSteering = input.x !== 0 || input.y !== 0;
     if (isSteering || wasSteering) {
       sendSteeringCommand(arena, input, isSteering && !wasSteering);
+      onInput?.();
     }
     wasSteering = isSteering;
   };

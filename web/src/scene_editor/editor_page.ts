@@ -324,7 +324,7 @@ export async function openEditorPage(link: PageLink): Promise<void> {
   const cameraControls = new CameraControls(renderer, editor.view);
   cameraControls.setGestureHandler(editor);
   startSteering(editor.view);
-  const matchDisplay = new MatchDisplay(editor.view, renderer.camera, cameraControls);
+  const matchDisplay = new MatchDisplay(editor.view, cameraControls);
   getElement("match-overlay").hidden = getElement("match-section").hidden = true;
   const drawFrame = () => {
     requestAnimationFrame(drawFrame);

@@ -1,0 +1,113 @@
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { test } from "node:test";
+import { Api, joinArena } from "tickarena";
+import {
+  clickButton,
+  copyWithButton,
+  createProfile,
+  saveScreenshot,
+  useClusterAndBrowser,
+  waitForStatus,
+  waitForText,
+} from "./browser.js";
+import { waitUntil } from "./cluster.js";
+
+const fixture = useClusterAndBrowser();
+const getEditor = (page) => page.getByRole("textbox", { name: "Program" });
+
+async function openOnNewDevice(t, link) {
+  const options = { viewport: { width: 900, height: 500 } };
+  const page = await (await createProfile(t, fixture.browser, options))(link);
+  await clickButton(page, "Code");
+  return page;
+}
+
+async function runProgram(page, source, expectedText) {
+  await getEditor(page).fill(source);
+  await clickButton(page, "Run");
+  await waitForText(page, expectedText);
+}
+
+test("a student continues on another device, and neither overwrites the other", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const first = await openOnNewDevice(t, `${links.student}&name=Ada`);
+  await runProgram(first, "// one", "JavaScript: version 1 saved");
+  await clickButton(first, "Programs…");
+  const second = await openOnNewDevice(t, await copyWithButton(first, "Link for another device"));
+  await clickButton(first, "Close");
+  await getEditor(second).getByText("// one").waitFor();
+  await getEditor(second).fill("// two");
+  await waitForText(second, "JavaScript: version 2 saved");
+  await runProgram(first, "// three", "JavaScript (2): version 1 saved");
+
+  const { api } = fixture.cluster;
+  const programs = await api.listPrograms(links.id);
+  const readSource = async ({ id }) => (await api.getProgram(links.id, id)).source;
+  assert.deepEqual(await Promise.all(programs.map(readSource)), ["// two", "// three"]);
+
+  await clickButton(first, "Programs…");
+  await first.getByRole("button", { name: "View" }).first().click();
+  await first.getByLabel("Version").selectOption("1");
+  await first.getByLabel("Stored source").getByText("// one").waitFor();
+  await saveScreenshot(first, "programs");
+  await clickButton(first, "Edit");
+  await waitForText(first, "JavaScript: version 3 saved");
+  assert.equal(await readSource(programs[0]), "// one");
+});
+
+test("practice is private and starts anew at each run, and only the class's round reports keys", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "maze_race", match: { countdown_s: 0 } });
+  const teacher = await joinArena(links.teacher);
+  t.after(() => teacher.close());
+  const page = await openOnNewDevice(t, `${links.student}&name=Ada`);
+  await clickButton(page, "Practice");
+  await waitForStatus(page, "Practice");
+  const source = "await robot.driveDistance(1);\nconsole.log(await robot.isPlaying());";
+  for (const suffix of ["", " "]) {
+    await runProgram(page, source + suffix, "Finished.");
+    assert.match(await page.getByLabel("Output").innerText(), /^true/);
+    assert.equal(await page.evaluate(() => arena.getRover().x.toFixed(1)), "-14.0");
+  }
+  await saveScreenshot(page, "practice");
+  assert.equal(teacher.getBodies().find(({ kind }) => kind === "rover").x, -15);
+
+  await clickButton(page, "Back to the class");
+  await waitForStatus(page, "Live");
+  await teacher.startRound();
+  await page.waitForFunction(() => arena.getScoreboard().phase === "running");
+  await page.keyboard.press("ArrowUp");
+  const readCsv = () => fixture.cluster.api.exportResults(links.id, { hasInputs: true });
+  await waitUntil(async () => /,programs,uses_keys\r\n.*Ada.*,1\r\n$/.test(await readCsv()));
+});
+
+test("the API keeps students apart, and refuses what exceeds its limits", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const [ada, bob] = await Promise.all(
+    [0, 1].map(async () => {
+      const arena = await joinArena(links.student);
+      t.after(() => arena.close());
+      return new Api({ baseUrl: arena.baseUrl, token: arena.identityToken });
+    }),
+  );
+  const create = (fields) =>
+    ada.createProgram(links.id, { name: "Мост", language: "python", source: "\0é\r\n", ...fields });
+  const { id } = await create();
+  assert.equal((await ada.getProgram(links.id, id)).source, "\0é\r\n");
+  assert.deepEqual(await bob.listPrograms(links.id), []);
+  await assert.rejects(bob.getProgram(links.id, id), { code: "not_found" });
+  await assert.rejects(bob.deleteProgram(links.id, id), { code: "not_found" });
+  await assert.rejects(ada.getProgram(links.id, id, 2), /does not have version=2/);
+  await assert.rejects(create({ language: "c" }), /language="c"/);
+  await assert.rejects(create({ name: " " }), /name must/);
+  await assert.rejects(create({ source: "x".repeat(131_073) }), /source has 131073 bytes/);
+  await assert.rejects(create({ source: randomBytes(20_000).toString("hex") }), /compressed/);
+  const save = () => ada.saveProgram(links.id, id, { source: "", baseVersion: 1 });
+  await waitUntil(() =>
+    save().then(
+      () => false,
+      ({ code }) => code === "rate_limited",
+    ),
+  );
+  assert.equal((await ada.getProgram(links.id, id)).source, "");
+});
