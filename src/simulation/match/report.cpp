@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "simulation/formats/csv_field.hpp"
 
@@ -25,7 +26,9 @@ std::vector<Standing> rank_elements(const std::vector<Element>& elements, KeyFun
   for (size_t index = 0; index < standings.size(); ++index) {
     standings[index].index = index;
   }
-  std::ranges::stable_sort(standings, {}, get_standing_key);
+  std::ranges::sort(standings, {}, [&](const Standing& standing) {
+    return std::pair(get_standing_key(standing), standing.index);
+  });
   for (size_t index = 0; index < standings.size(); ++index) {
     const bool is_tied =
         index > 0 && get_standing_key(standings[index - 1]) == get_standing_key(standings[index]);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/limits.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 
 namespace tickarena {
