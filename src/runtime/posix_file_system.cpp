@@ -6,8 +6,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/align/aligned_allocator.hpp>
+#include <array>
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -102,9 +103,15 @@ class PosixFile final : public File {
     if (!direct_descriptor_) {
       return write_all(descriptor_, offset, data);
     }
-    std::vector<char, boost::alignment::aligned_allocator<char, kDirectBlockSize>> aligned_data(
-        data.begin(), data.end());
-    return write_all(*direct_descriptor_, offset, {aligned_data.data(), aligned_data.size()});
+    // A vector with an aligned allocator would copy byte by byte.
+    struct alignas(kDirectBlockSize) Block {
+      std::array<char, kDirectBlockSize> bytes;
+    };
+    const auto blocks = std::make_unique_for_overwrite<Block[]>(  // NOLINT(*-avoid-c-arrays)
+        (data.size() + kDirectBlockSize - 1) / kDirectBlockSize);
+    char* const aligned_data = reinterpret_cast<char*>(blocks.get());
+    return write_all(*direct_descriptor_, offset,
+                     {aligned_data, data.copy(aligned_data, data.size())});
   }
 
   Result<void> sync() override {

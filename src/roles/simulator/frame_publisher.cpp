@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/wire_scalars.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -15,13 +17,15 @@ constexpr size_t kBacklogBytesMax = size_t{16} << 20;
 
 }  // namespace
 
-pb::FrameDeliveries& RouterOutbox::get_deliveries(NodeId router_id) {
+Bytes& RouterOutbox::get_deliveries(NodeId router_id) {
   has_deliveries_ = true;
-  return *messages_[router_id].mutable_deliveries();
+  return deliveries_[router_id];
 }
 
 void RouterOutbox::add_ended_subscription(NodeId router_id, const ReplicaKey& key) {
-  write_replica_key(key, *get_deliveries(router_id).add_ended_subscriptions());
+  pb::FrameDeliveries deliveries;
+  write_replica_key(key, *deliveries.add_ended_subscriptions());
+  deliveries.AppendToString(&get_deliveries(router_id));
 }
 
 void RouterOutbox::send_snapshot(NodeId router_id, const ReplicaKey& key, ByteView snapshot) {
@@ -53,12 +57,12 @@ Instant RouterOutbox::poll(Instant now, bool expects_frames) {
   has_deliveries_ = false;
   flush_deadline_ = kNever;
   backlog_bytes_.clear();
-  for (auto& [router_id, message] : messages_) {
-    const pb::FrameDeliveries& deliveries = message.deliveries();
-    if (!deliveries.frames().empty() || !deliveries.ended_subscriptions().empty()) {
-      network_.send(router_id, Channel::kFrame, message);
-      // Clearing the deliveries instead of the message keeps the frames' memory.
-      message.mutable_deliveries()->Clear();
+  for (auto& [router_id, deliveries] : deliveries_) {
+    if (!deliveries.empty()) {
+      message_.clear();
+      append_wire_field(message_, pb::FrameMessage::kDeliveriesFieldNumber, deliveries);
+      network_.send_bytes(router_id, Channel::kFrame, message_);
+      deliveries.clear();
     }
   }
   return kNever;
@@ -122,21 +126,29 @@ void FramePublisher::publish_frame(const TickOutput& output) {
 }
 
 void FramePublisher::send_frame(NodeId router_id, const TickOutput& output) {
-  pb::ReplicaFrame& frame = *outbox_.get_deliveries(router_id).add_frames();
-  write_replica_key(key_, frame);
-  frame.mutable_frame()->assign(output.frame);
-  frame.set_previous_state_hash(output.previous_state_hash);
+  using Frame = pb::ReplicaFrame;
+  WireScalars<6> header;
+  header.add_varint(Frame::kArenaIdFieldNumber, key_.arena_id.value);
+  header.add_varint(Frame::kLogGenerationFieldNumber, key_.generation.value);
+  header.add_varint(Frame::kReplicaIdFieldNumber, key_.replica_id.value);
+  header.add_fixed64(Frame::kPreviousStateHashFieldNumber, output.previous_state_hash);
   if (output.closed_at) {
-    frame.set_closed_at_ns(to_nanoseconds(*output.closed_at));
+    header.add_fixed64(Frame::kClosedAtNsFieldNumber, to_nanoseconds(*output.closed_at));
   }
+  header.add_size(Frame::kFrameFieldNumber, output.frame.size());
+  Bytes readings;
   for (const SensorOutput& reading : output.readings) {
     if (reading.router_id == router_id) {
-      pb::ReplicaReading& entry = *frame.add_readings();
-      entry.set_key(reading.key);
-      entry.set_tick(output.tick.value);
-      entry.set_payload(reading.payload);
+      WireScalars<3> fields;
+      fields.add_fixed64(pb::ReplicaReading::kKeyFieldNumber, reading.key);
+      fields.add_varint(pb::ReplicaReading::kTickFieldNumber, output.tick.value);
+      fields.add_size(pb::ReplicaReading::kPayloadFieldNumber, reading.payload.size());
+      append_wire_parts(readings, Frame::kReadingsFieldNumber, fields.get_bytes(),
+                        ByteView(reading.payload));
     }
   }
+  append_wire_parts(outbox_.get_deliveries(router_id), pb::FrameDeliveries::kFramesFieldNumber,
+                    header.get_bytes(), output.frame, ByteView(readings));
 }
 
 }  // namespace tickarena

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <map>
 #include <memory>
@@ -17,20 +18,22 @@ class RouterOutbox {
  public:
   explicit RouterOutbox(PeerNetwork& network) : network_(network) {}
 
-  /// Returns the next message to `router_id`, for the caller to add to.
-  pb::FrameDeliveries& get_deliveries(NodeId router_id);
+  /// Returns the encoding of the next pb::FrameDeliveries to `router_id`, for the caller to extend.
+  Bytes& get_deliveries(NodeId router_id);
   void add_ended_subscription(NodeId router_id, const ReplicaKey& key);
   void send_snapshot(NodeId router_id, const ReplicaKey& key, ByteView snapshot);
   /// Returns false if the link to `router_id` has no room for `size_bytes` of retained frames.
   [[nodiscard]] bool reserve_backlog(NodeId router_id, size_t size_bytes);
-  void remove_router(NodeId router_id) { messages_.erase(router_id); }
+  void remove_router(NodeId router_id) { deliveries_.erase(router_id); }
   /// Sends what has been collected. If `expects_frames`, it waits a little for those instead,
   /// because a write costs both ends as much as dozens of frames. Returns the next deadline.
   Instant poll(Instant now, bool expects_frames);
 
  private:
   PeerNetwork& network_;
-  std::map<NodeId, pb::FrameMessage> messages_;
+  boost::container::flat_map<NodeId, Bytes> deliveries_;
+  /// A member, so that its memory is reused.
+  Bytes message_;
   /// Reserved since the last flush.
   std::map<NodeId, size_t> backlog_bytes_;
   bool has_deliveries_ = false;

@@ -14,7 +14,7 @@ class OutputRing {
 
   /// `output` follows the previous one.
   void append_output(const TickOutput& output);
-  void prefetch_end() const { prefetch_bytes(newer_records_.data() + newer_records_.size(), 96); }
+  void prefetch_end() const { prefetch_bytes(newer_records_.data() + newer_records_.size(), 160); }
 
   /// Visits the retained outputs from `first_tick` on, in order.
   void visit_outputs(Tick first_tick, const std::function<void(const TickOutput&)>& visit) const;

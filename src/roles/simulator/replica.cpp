@@ -39,6 +39,9 @@ constexpr Duration kLoadCostPerByte = 20ns;
 /// multiple of the previous one. A lasting increase still shows in full from its second tick.
 constexpr int kCostGrowthMax = 3;
 
+/// A costlier replica may be what holds its arena, so it reports every tick at once.
+constexpr Duration kDeferredReportTickCostMax = 400us;
+
 /// What a job has saved of the state after a tick.
 struct StateCopies {
   std::shared_ptr<const FrameProducer> state;
@@ -105,6 +108,7 @@ bool Replica::renew_assignment(const pb::ReplicaAssignment& assignment) {
   if (first_tick < (ring.is_empty() ? verified_tick_.next() : ring.get_oldest_tick())) {
     return false;
   }
+  unreported_hashes_.clear();
   pb::HashReport* report = nullptr;
   ring.visit_outputs(first_tick, [&](const TickOutput& output) { report_hashes(output, report); });
   return true;
@@ -114,6 +118,18 @@ void Replica::add_tick(TickInput input) {
   if (!is_stopped_) {
     queue_.add_pushed_tick(std::move(input));
     advance();
+  }
+}
+
+void Replica::report_overdue_hashes() {
+  if (unreported_hashes_.is_empty() || is_stopped_) {
+    return;
+  }
+  if (std::exchange(has_run_tick_, false)) {
+    services_.has_unreported_hashes = true;
+  } else {
+    record_coverage("simulator.overdue_hashes");
+    start_report();
   }
 }
 
@@ -351,6 +367,9 @@ void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now
   update_liveness();
   is_idle_ = job.is_idle;
   awake_body_count_ = job.awake_body_count;
+  has_run_tick_ = true;
+  // The first report starts the arena, and that of the suspect ticks ends its trial.
+  const Tick last_urgent_tick = std::max(verified_tick_.next(), last_suspect_tick_.value_or(Tick{}));
   pb::HashReport* report = nullptr;
   for (uint32_t index = 0; index < job.output_count; ++index) {
     const TickOutput output = task.get_output(job, index);
@@ -359,11 +378,17 @@ void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now
       record_tick_age(services_.environment.get_metrics().tick_published, output.closed_at, now);
       publisher_.publish_frame(output);
     }
-    if (output.tick > verified_tick_) {
+    if (can_defer_report(job) && output.tick > last_urgent_tick &&
+        unreported_hashes_.try_add(output.tick, output.state_hash, output.frame_hash)) {
+      services_.has_unreported_hashes = true;
+    } else if (output.tick > verified_tick_) {
       report_hashes(output, report);
     }
   }
   if (job.divergence) {
+    if (!unreported_hashes_.is_empty()) {
+      start_report();
+    }
     record_coverage("simulator.self_detected_divergence");
     divergence_ = *job.divergence;
     spdlog::error("arena={} replica={} stopped at tick={}: {}", key_.arena_id, key_.replica_id,
@@ -374,16 +399,31 @@ void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now
   advance();
 }
 
+bool Replica::can_defer_report(const TickJob& job) const {
+  return services_.defers_reports && job.tick_count == 1 && !is_checkpoint_due_ &&
+         tick_cost_ < kDeferredReportTickCostMax;
+}
+
+pb::HashReport* Replica::start_report() {
+  pb::HashReport* report = services_.leaders.add_hash_report(key_.arena_id);
+  if (report == nullptr) {
+    unreported_hashes_.clear();
+    return nullptr;
+  }
+  write_replica_key(key_, *report);
+  report->set_is_idle(is_idle_);
+  report->set_tick_cost_us(static_cast<uint32_t>(tick_cost_ / 1us));
+  unreported_hashes_.move_to_report(*report);
+  return report;
+}
+
 void Replica::report_hashes(const TickOutput& output, pb::HashReport*& report) {
   if (report == nullptr) {
-    report = services_.leaders.add_hash_report(key_.arena_id);
+    report = start_report();
     if (report == nullptr) {
       return;
     }
-    write_replica_key(key_, *report);
-    report->set_first_tick(output.tick.value);
-    report->set_is_idle(is_idle_);
-    report->set_tick_cost_us(static_cast<uint32_t>(tick_cost_ / 1us));
+    report->set_first_tick(output.tick.value - report->state_hashes_size());
   }
   report->add_state_hashes(output.state_hash);
   report->add_frame_hashes(output.frame_hash);

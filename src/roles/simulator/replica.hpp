@@ -10,6 +10,7 @@
 #include "roles/simulator/history_fetcher.hpp"
 #include "roles/simulator/job_scheduler.hpp"
 #include "roles/simulator/simulator.hpp"
+#include "roles/simulator/unreported_hashes.hpp"
 
 namespace tickarena {
 
@@ -38,6 +39,10 @@ struct ReplicaServices {
   DivergenceDiagnoser diagnoser;
   /// Empty between uses.
   std::vector<TickInput> input_buffer;
+  /// Lets light replicas keep UnreportedHashes.
+  bool defers_reports = false;
+  /// Set by a replica that does, so that Replica::report_overdue_hashes() is called.
+  bool has_unreported_hashes = false;
 };
 
 /// One replica of an arena, as the event loop sees it: fetches its base state and missing ticks,
@@ -55,6 +60,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   /// longer has the oldest of them.
   [[nodiscard]] bool renew_assignment(const pb::ReplicaAssignment& assignment);
   void add_tick(TickInput input);
+  /// Reports the hashes that have waited since the previous call, because the arena is held.
+  void report_overdue_hashes();
   /// Answered once the replica has caught up.
   void request_snapshot(NodeId router_id);
   void inject_fault(SeededFault fault) { fault_ = fault; }
@@ -92,6 +99,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] bool end_job();
   void finish_load(Tick tick, Result<FrameProducer> loaded);
   void update_tick_cost(Duration sample);
+  /// Returns false if the leader waits for the hashes of `job`.
+  [[nodiscard]] bool can_defer_report(const TickJob& job) const;
+  /// Returns a report of the unreported hashes, or null if there is no leader.
+  pb::HashReport* start_report();
   /// Adds `output` to `report`, which it starts if that is null.
   void report_hashes(const TickOutput& output, pb::HashReport*& report);
   void report_divergence();
@@ -106,6 +117,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool is_live_ = false;
   bool is_idle_ = false;
   bool is_stopped_ = false;
+  /// Since the last report_overdue_hashes().
+  bool has_run_tick_ = false;
   /// After the last job; 0 while the world is paused.
   uint32_t awake_body_count_ = 0;
   /// At the first assignment. The replica reproduces the ticks up to it and reports the later ones.
@@ -117,6 +130,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   Duration last_cost_sample_ = 1s;
   /// When the replica starts to ask for a priority boost; kNever while it is live.
   Instant boost_time_ = kNever;
+  UnreportedHashes unreported_hashes_;
   TickQueue queue_;
   FramePublisher publisher_;
   /// Null until a base state is loaded. Belongs to a task queue while `job_state_` is kRunning.

@@ -16,6 +16,9 @@
 namespace tickarena {
 namespace {
 
+/// The last hashes of an arena that has stopped ticking wait for up to twice this long.
+constexpr Duration kHashCheckInterval = 100ms;
+
 /// Returns null for malformed bytes. Ticks and pages point into the message until they have run.
 std::shared_ptr<const pb::LeaderMessage> parse_leader_message(ByteView bytes) {
   google::protobuf::ArenaOptions options;
@@ -74,11 +77,24 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
  private:
   Instant poll() override {
     const Instant now = environment_.get_time();
+    services_.defers_reports = replicas_.size() >= options_.deferred_report_replica_count;
     services_.scheduler.dispatch_jobs();
-    return std::min({services_.routers.poll(now, services_.scheduler.has_running_batch()),
+    return std::min({report_overdue_hashes(now),
+                     services_.routers.poll(now, services_.scheduler.has_running_batch()),
                      services_.leaders.poll(now), services_.checkpoints.poll(now),
                      services_.diagnoser.poll(now),
                      services_.fetcher.poll(now, services_.scheduler.has_background_capacity())});
+  }
+
+  /// Returns the time of the next call.
+  Instant report_overdue_hashes(Instant now) {
+    if (now >= next_hash_check_time_ && std::exchange(services_.has_unreported_hashes, false)) {
+      next_hash_check_time_ = now + kHashCheckInterval;
+      for (const auto& [arena_id, replica] : replicas_) {
+        replica->report_overdue_hashes();
+      }
+    }
+    return services_.has_unreported_hashes ? next_hash_check_time_ : kNever;
   }
 
   void add_load(pb::NodeReport& report) override {
@@ -290,6 +306,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
   std::vector<Replica*> batch_replicas_;
   std::map<PartitionId, std::set<ArenaId>> partition_arena_ids_;
   std::map<PartitionId, LogGeneration> generations_;
+  Instant next_hash_check_time_{};
 };
 
 Simulator::Simulator(Environment& environment, PeerNetwork& network, ClusterClient& cluster,

@@ -13,6 +13,9 @@ struct SimulatorOptions {
   bool enable_fault_injection = false;
   /// NodeConfig::thread_count.
   uint32_t thread_count = 0;
+  /// From this many replicas on, a hash report covers several ticks. That saves the sequencers'
+  /// time, but a stall of the simulators then holds an arena two ticks sooner.
+  size_t deferred_report_replica_count = 128;
 };
 
 enum class ReplicaFault : uint8_t {

@@ -204,6 +204,47 @@ TEST_F(SimulatorRole, HostsManyArenas) {
   expect_all_verified();
 }
 
+class DeferredReports : public SimulatorRole {
+ protected:
+  DeferredReports() {
+    for (uint64_t serial_number = 2;
+         serial_number <= SimulatorOptions().deferred_report_replica_count; ++serial_number) {
+      add_arena(make_arena_id(kTestPartitionId, serial_number), R"({"bodies": 3, "rovers": 6})");
+    }
+    assign_replicas();
+    simulation_.run_for(100ms);
+  }
+};
+
+TEST_F(DeferredReports, CoverThreeTicksAndFollowTheLastTickOfAHeldArena) {
+  router_->subscribe(kArenaId, ReplicaId{1}, Tick{1});
+  for (const uint64_t last_reported_tick : {1, 1, 3, 3, 3, 6, 6, 6}) {
+    run_ticks(1);
+    EXPECT_EQ(leader_->reported_ticks[kArenaId], make_ticks(1, last_reported_tick));
+  }
+  EXPECT_EQ(take_frame_ticks(), make_ticks(1, 8));
+  expect_all_verified();
+  run_ticks(2);
+  expect_all_verified();
+  EXPECT_EQ(leader_->reported_ticks[kArenaId], make_ticks(1, 10));
+}
+
+TEST_F(DeferredReports, CheckpointTickIsReportedAtOnce) {
+  run_ticks(4);
+  run_ticks(1, /*requests_checkpoint=*/true);
+  EXPECT_EQ(leader_->reported_ticks[kArenaId], make_ticks(1, 5));
+}
+
+TEST_F(DeferredReports, NewLeaderGetsEachUnreportedTickOnce) {
+  run_ticks(5);
+  leader_machine_->cut_power();
+  start_leader();
+  assign_replicas();
+  run_ticks(3);
+  expect_all_verified();
+  EXPECT_EQ(leader_->reported_ticks[kArenaId], make_ticks(4, 8));
+}
+
 TEST_F(SimulatorRole, LightArenaPublishesEveryTickWhileAHeavyOneIsStuck) {
   constexpr ArenaId kHeavyArenaId = make_arena_id(kTestPartitionId, 2);
   command_count_max_ = 0;
@@ -259,7 +300,8 @@ TEST_F(SimulatorRole, RetainedFramesOfAllArenasFitInTheLinkOfAResubscribingRoute
     }
     publisher.subscribe(router_id, Tick{1});
   }
-  const pb::FrameDeliveries& deliveries = outbox.get_deliveries(router_id);
+  pb::FrameDeliveries deliveries;
+  ASSERT_TRUE(deliveries.ParseFromString(outbox.get_deliveries(router_id)));
   EXPECT_LT(deliveries.ByteSizeLong(), size_t{32} << 20);
   EXPECT_EQ(std::ranges::count(deliveries.frames(), "newest", &pb::ReplicaFrame::frame),
             kArenaCount);
