@@ -42,6 +42,11 @@ inline void prefetch_bytes(const void* address, size_t size) {
   }
 }
 
+/// Prefetches the members of one object from `begin` up to `end`.
+inline void prefetch_range(const void* begin, const void* end) {
+  prefetch_bytes(begin, static_cast<const char*>(end) - static_cast<const char*>(begin));
+}
+
 /// `object` may be null.
 template <typename Object>
 void prefetch_object(const Object* object) {

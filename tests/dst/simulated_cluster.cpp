@@ -44,6 +44,14 @@ ClusterShape draw_cluster_shape(Random& random, bool needs_small_segments) {
   sequencer.hibernation_delay_ticks = draw_choice(random, {10, 60});
   sequencer.archival_delay = sequencer.hibernation_delay_ticks == 10 ? 0ms : 500ms;
 
+  // Half of the runs each behave as they would with thousands of arenas.
+  if (log.segment_bytes == 16 << 10) {
+    log.grouped_entry_bytes_min = 0;
+  }
+  if (log.chunk_bytes == 1 << 10) {
+    shape.resources.simulator_options.deferred_report_replica_count = 0;
+  }
+
   // A member then lacks hundreds of blobs after seconds, as it would after hours by default.
   if (needs_small_segments || random.draw_below(5) == 0) {
     sequencer.segment_tick_count = draw_choice(random, {4, 8});

@@ -62,10 +62,10 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
     return start_sequencer(config, std::move(resources));
   }
   if (config.role == NodeRole::kSimulator) {
-    simulator_ = std::make_unique<Simulator>(
-        environment_, network_, cluster_,
-        SimulatorOptions{.enable_fault_injection = config.enable_fault_injection,
-                         .thread_count = config.thread_count});
+    SimulatorOptions options = resources.simulator_options;
+    options.enable_fault_injection = config.enable_fault_injection;
+    options.thread_count = config.thread_count;
+    simulator_ = std::make_unique<Simulator>(environment_, network_, cluster_, options);
     return {};
   }
   auto authority =

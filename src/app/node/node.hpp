@@ -36,6 +36,7 @@ struct NodeResources {
   LogOptions log_options;
   ControllerOptions controller_options;
   SequencerOptions sequencer_options;
+  SimulatorOptions simulator_options;
   RouterOptions router_options;
   OwnerQuotas owner_quotas;
 };

@@ -58,8 +58,12 @@ void append_tick(pb::HistoryChunk& chunk, const pb::LoggedTick& tick) {
   if (!tick.commands().empty()) {
     chunk.add_command_ticks(tick.tick());
     chunk.add_command_offsets(chunk.encoded_ticks().size());
-    append_wire_field(*chunk.mutable_encoded_ticks(), pb::HistoryPage::kTicksFieldNumber,
-                      tick.SerializeAsString());
+    Bytes& output = *chunk.mutable_encoded_ticks();
+    const size_t size = tick.ByteSizeLong();
+    ByteWriter(output).write_varint(make_wire_tag(pb::HistoryPage::kTicksFieldNumber));
+    ByteWriter(output).write_varint(size);
+    output.resize(output.size() + size);
+    tick.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&output[output.size() - size]));
   }
 }
 

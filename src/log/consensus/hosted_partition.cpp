@@ -232,7 +232,7 @@ void HostedPartition::poll_member() {
 
 Instant HostedPartition::get_deadline() const {
   return std::min(
-      {member_deadline_, save_deadline_,
+      {member_deadline_, save_deadline_, apply_deadline_,
        is_file_outdated_ && !is_writing_file_ && !is_quarantining_ ? file_retry_time_ : kNever});
 }
 

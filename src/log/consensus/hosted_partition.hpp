@@ -141,6 +141,9 @@ class HostedPartition {
   [[nodiscard]] std::optional<Error> find_backfill_write_error() const;
   void record_snapshot_failure(const Error& error);
   void load_snapshot(const Snapshot& snapshot);
+  /// Returns true if the committed entries wait for further ones, and then sets `apply_deadline_`,
+  /// whose previous value is `deadline`.
+  bool defer_entries(Instant deadline);
   size_t apply_entries(size_t bytes_max);
   void announce_leadership_lost();
   void complete_confirmations();
@@ -167,6 +170,7 @@ class HostedPartition {
 
   StateMachine* state_machine_ = nullptr;
   LogIndex applied_index_;
+  Instant apply_deadline_ = kNever;
   /// Until then the state machine does not know all the data that it lacks.
   bool has_caught_up_ = false;
   /// The term in which the state machine believes that it leads.

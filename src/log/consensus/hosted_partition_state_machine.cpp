@@ -4,9 +4,19 @@
 #include "log/consensus/hosted_partition.hpp"
 
 namespace tickarena::raft {
+namespace {
+
+/// A follower's group of entries ends at any of these limits (journal/small-arenas.md). Applying
+/// one delays the partitions that this node leads by under 0.5 ms.
+constexpr uint64_t kGroupEntryCountMax = 4;
+constexpr size_t kGroupBytesMax = size_t{48} << 10;
+constexpr Duration kGroupDelayMax = 60ms;
+
+}  // namespace
 
 size_t HostedPartition::update_state_machine(size_t bytes_max) {
   save_deadline_ = kNever;
+  const Instant apply_deadline = std::exchange(apply_deadline_, kNever);
   if (!member_) {
     return 0;
   }
@@ -30,7 +40,7 @@ size_t HostedPartition::update_state_machine(size_t bytes_max) {
     return 0;
   }
 
-  const size_t applied_bytes = apply_entries(bytes_max);
+  const size_t applied_bytes = defer_entries(apply_deadline) ? 0 : apply_entries(bytes_max);
   if (!failure_.empty()) {
     return 0;
   }
@@ -118,6 +128,24 @@ void HostedPartition::load_snapshot(const Snapshot& snapshot) {
     fail(fmt::format("cannot load the snapshot at index {}: {}", applied_index_,
                      result.error().message));
   }
+}
+
+bool HostedPartition::defer_entries(Instant deadline) {
+  const RaftLog& log = member_->get_log();
+  if (member_->is_leader() || !has_caught_up_ || partition_id_ == kControllerPartitionId ||
+      applied_index_ >= log.get_commit_index()) {
+    return false;
+  }
+  const Instant now = host_.raft_context.get_time();
+  const uint64_t entry_count = log.get_commit_index().value - applied_index_.value;
+  const size_t size_bytes = log.count_bytes(applied_index_, log.get_commit_index());
+  if (now >= deadline || entry_count >= kGroupEntryCountMax || size_bytes >= kGroupBytesMax ||
+      size_bytes < entry_count * host_.options.grouped_entry_bytes_min) {
+    return false;
+  }
+  record_coverage("log.entries_deferred");
+  apply_deadline_ = std::min(deadline, now + kGroupDelayMax);
+  return true;
 }
 
 size_t HostedPartition::apply_entries(size_t bytes_max) {

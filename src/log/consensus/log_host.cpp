@@ -17,10 +17,6 @@ using raft::HostedPartition;
 /// Entries applied per poll, over all partitions that this node does not lead, so that catching up
 /// does not delay live ticks.
 constexpr size_t kApplyBytesMax = size_t{256} << 10;
-/// A leader's own write has a round trip of slack. Delaying it lets the entries that other leaders
-/// proposed at the same tick deadline share its sync instead of waiting for it
-/// (journal/log-wal.md).
-constexpr Duration kLeaderWriteDelay = 250us;
 constexpr Duration kWalReviewInterval = 50ms;
 
 class WalLogHost final : public LogHost, private PeerHandler, private Poller {
@@ -341,7 +337,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
         unwritten_partitions_.push_back(partition);
       }
     }
-    deadline = std::min(deadline, start_write_if_due());
+    start_write_if_due();
     transport_.set_history_confirmed(has_recovered_member_ && !is_history_superseded_);
     deadline = std::min(deadline, transport_.flush(context_.is_disk_working));
     if (!polled_partitions_.empty()) {
@@ -385,25 +381,15 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   }
 
   /// Group commit: everything that accumulated during the previous write goes into one batch.
-  /// Returns the time of the next call.
-  Instant start_write_if_due() {
+  void start_write_if_due() {
     const Instant now = transport_.get_time();
     // Only a write can show that an idle node's disk is fast again.
     const bool needs_batch =
         written_identity_ != guard_.get_identity() ||
         (fast_disk_time_ == kNever && now >= write_start_time_ + options_.transfer_delay);
-    if (unwritten_partitions_.empty() && !needs_batch) {
-      return kNever;
+    if ((unwritten_partitions_.empty() && !needs_batch) || !wal_->is_idle()) {
+      return;
     }
-    leader_write_time_ = std::min(leader_write_time_, now + kLeaderWriteDelay);
-    if (!wal_->is_idle()) {
-      return kNever;
-    }
-    if (now < leader_write_time_ &&
-        std::ranges::all_of(unwritten_partitions_, &HostedPartition::is_leading)) {
-      return leader_write_time_;
-    }
-    leader_write_time_ = kNever;
     pb::WalBatch batch;
     for (HostedPartition* partition : unwritten_partitions_) {
       if (partition->needs_write()) {
@@ -418,7 +404,6 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
       write_start_time_ = now;
       wal_->append(batch.SerializeAsString(), [this] { finish_write(); });
     }
-    return kNever;
   }
 
   void finish_write() {
@@ -529,7 +514,6 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   Instant partition_deadline_ = kNever;
   LeadershipPenalty requested_penalty_ = LeadershipPenalty::kNone;
   Instant write_start_time_;
-  Instant leader_write_time_ = kNever;
   /// The disk counts as slow until then; kNever if the last write was slow.
   Instant fast_disk_time_ = Instant::min();
   Instant next_wal_review_time_{};

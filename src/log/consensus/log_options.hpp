@@ -22,6 +22,8 @@ struct LogOptions {
   size_t chunk_bytes = size_t{256} << 10;
   /// Above this size of uncommitted entries in a partition, propose() returns kOverloaded.
   size_t uncommitted_bytes_max = size_t{16} << 20;
+  /// A follower applies entries of this mean size in groups, which share their cache misses.
+  size_t grouped_entry_bytes_min = 1024;
 
   /// Longest silence toward a node with which this one shares a partition.
   Duration heartbeat_interval = 25ms;

@@ -51,13 +51,16 @@ void PartitionLeader::resign() {
 LiveArena& PartitionLeader::wake_arena(const pb::ArenaRecord& arena) {
   LiveArena& live_arena =
       live_arenas_.try_emplace({arena.arena_id()}, context_, arena).first->second;
-  live_arena_index_[arena.arena_id()] = &live_arena;
+  if (live_arena_index_.emplace(arena.arena_id(), &live_arena).second) {
+    ordered_arenas_.clear();
+  }
   return live_arena;
 }
 
-LiveArenas::iterator PartitionLeader::remove_live_arena(LiveArenas::iterator position) {
-  live_arena_index_.erase(position->first.value);
-  return live_arenas_.erase(position);
+void PartitionLeader::remove_live_arena(ArenaId arena_id) {
+  ordered_arenas_.clear();
+  live_arena_index_.erase(arena_id.value);
+  live_arenas_.erase(arena_id);
 }
 
 LiveArena* PartitionLeader::find_live_arena(ArenaId arena_id) {
@@ -111,21 +114,26 @@ void PartitionLeader::drop_abandoned_openings() {
 
 void PartitionLeader::build_entry(Instant now) {
   entry_.Clear();
-  for (const auto& [arena_id, arena] : live_arena_index_) {
-    prefetch_object(arena);
-  }
-  for (const auto& [arena_id, arena] : live_arena_index_) {
-    prefetch_object(&arena->get_record());
-  }
-  for (const auto& [arena_id, arena] : live_arena_index_) {
-    prefetch_object(&arena->get_record().tail());
-  }
-  for (auto position = live_arenas_.begin(); position != live_arenas_.end();) {
-    if (position->second.is_dormant()) {
-      position = remove_live_arena(position);
-    } else {
-      (position++)->second.add_update(entry_, now);
+  if (ordered_arenas_.empty()) {
+    for (auto& [arena_id, arena] : live_arenas_) {
+      ordered_arenas_.push_back(&arena);
     }
+  }
+  std::vector<ArenaId> dormant_ids;
+  visit_with_prefetch(
+      ordered_arenas_.size(),
+      [&](size_t index, PrefetchStage stage) {
+        ordered_arenas_[index]->prefetch_for_update(stage);
+      },
+      [&](size_t index) {
+        if (LiveArena& arena = *ordered_arenas_[index]; arena.is_dormant()) {
+          dormant_ids.push_back({arena.get_record().arena_id()});
+        } else {
+          arena.add_update(entry_, now);
+        }
+      });
+  for (const ArenaId arena_id : dormant_ids) {
+    remove_live_arena(arena_id);
   }
   auto& records = context_.pending_records;
   auto end = records.begin();
@@ -178,6 +186,12 @@ void PartitionLeader::begin_entry(LogIndex index, const pb::SequencerEntry& entr
   context_.applied_deadline = make_instant(entry.deadline_ns());
   commit_latency_ = context_.node.environment.get_time() - context_.applied_deadline;
   context_.node.environment.get_metrics().tick_committed.record(commit_latency_);
+  for (const pb::ArenaUpdate& update : entry.updates()) {
+    if (const LiveArena* arena = find_live_arena({update.arena_id()})) {
+      arena->prefetch_for_commit(update.command_count() != 0);
+      feed_.prefetch_arena({update.arena_id()});
+    }
+  }
 }
 
 void PartitionLeader::change_generation() {
@@ -367,7 +381,7 @@ void PartitionLeader::on_arena_created(const Result<pb::ArenaDescription>& arena
 void PartitionLeader::on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) {
   if (LiveArena* live_arena = find_live_arena(arena_id)) {
     live_arena->close();
-    remove_live_arena(live_arenas_.find(arena_id));
+    remove_live_arena(arena_id);
   }
   if (arena != nullptr) {
     feed_.remove_arena(*arena);

@@ -77,7 +77,7 @@ class PartitionLeader final : public StateObserver {
   void continue_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns);
   /// Wakes the arena, or ends the watch if the arena is missing or needs a lost blob.
   void answer_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns);
-  LiveArenas::iterator remove_live_arena(LiveArenas::iterator position);
+  void remove_live_arena(ArenaId arena_id);
   [[nodiscard]] LiveArena& get_live_arena(ArenaId arena_id) {
     return *live_arena_index_.at(arena_id.value);
   }
@@ -98,6 +98,8 @@ class PartitionLeader final : public StateObserver {
   LiveArenas live_arenas_;
   /// Finds an element of `live_arenas_` without a cache miss per tree level.
   boost::unordered_flat_map<uint64_t, LiveArena*> live_arena_index_;
+  /// The elements of `live_arenas_`, or empty after a change of that set.
+  std::vector<LiveArena*> ordered_arenas_;
   ReplicaFeed feed_{context_};
   ArenaArchiver archiver_{context_, live_arenas_};
   IndexBuilder index_builder_{context_, context_.node.requester};

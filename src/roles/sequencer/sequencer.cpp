@@ -234,16 +234,26 @@ class Sequencer::Implementation final : private StateMachineProvider,
     return simulator_message_.MergeFromCodedStream(&input);
   }
 
+  void handle_hash_reports(NodeId node_id, const pb::HashReportBatch& batch) {
+    arena_reports_.clear();
+    for (const pb::HashReport& report : batch.reports()) {
+      if (LiveArena* arena = find_live_arena({report.arena_id()})) {
+        arena_reports_.emplace_back(arena, &report);
+      }
+    }
+    visit_with_prefetch(
+        arena_reports_.size(),
+        [&](size_t index, PrefetchStage stage) {
+          arena_reports_[index].first->prefetch_for_report(stage);
+        },
+        [&](size_t index) {
+          arena_reports_[index].first->handle_hash_report(node_id, *arena_reports_[index].second);
+        });
+  }
+
   void handle_simulator_message(NodeId node_id) {
     if (simulator_message_.has_hash_reports()) {
-      for (const pb::HashReport& report : simulator_message_.hash_reports().reports()) {
-        prefetch_object(find_live_arena({report.arena_id()}));
-      }
-      for (const pb::HashReport& report : simulator_message_.hash_reports().reports()) {
-        if (LiveArena* arena = find_live_arena({report.arena_id()})) {
-          arena->handle_hash_report(node_id, report);
-        }
-      }
+      handle_hash_reports(node_id, simulator_message_.hash_reports());
     } else if (simulator_message_.has_load()) {
       capacity_.record_load(node_id, simulator_message_.load(), node_.environment.get_time());
     } else if (simulator_message_.has_fetch_request()) {
@@ -362,6 +372,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
   /// Members, so that their memory is reused.
   pb::SessionRequestBatch session_requests_;
   pb::SimulatorMessage simulator_message_;
+  std::vector<std::pair<LiveArena*, const pb::HashReport*>> arena_reports_;
 };
 
 Sequencer::Sequencer(Environment& environment, PeerNetwork& network, ClusterClient& cluster,

@@ -193,8 +193,7 @@ void Replica::advance() {
 
 void Replica::prefetch(PrefetchStage stage) const {
   if (stage == PrefetchStage::kObject) {
-    prefetch_bytes(
-        this, reinterpret_cast<const char*>(&fence_tick_) - reinterpret_cast<const char*>(this));
+    prefetch_range(this, &fence_tick_);
   } else if (stage == PrefetchStage::kElements) {
     publisher_.get_ring().prefetch_end();
   }
@@ -369,7 +368,8 @@ void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now
   awake_body_count_ = job.awake_body_count;
   has_run_tick_ = true;
   // The first report starts the arena, and that of the suspect ticks ends its trial.
-  const Tick last_urgent_tick = std::max(verified_tick_.next(), last_suspect_tick_.value_or(Tick{}));
+  const Tick last_urgent_tick =
+      std::max(verified_tick_.next(), last_suspect_tick_.value_or(Tick{}));
   pb::HashReport* report = nullptr;
   for (uint32_t index = 0; index < job.output_count; ++index) {
     const TickOutput output = task.get_output(job, index);

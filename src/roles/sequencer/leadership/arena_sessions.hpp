@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "proto/session.pb.h"
 #include "roles/sequencer/leadership/leader_context.hpp"
 #include "roles/sequencer/leadership/rate_limiter.hpp"
@@ -37,6 +38,7 @@ class ArenaSessions {
 
   /// Queues or refuses `command`, or closes `connection`, which must be open.
   void submit_command(SessionConnection& connection, const pb::SubmitCommand& command, Instant now);
+  void prefetch_queue() const { prefetch_elements(queue_); }
   /// Appends the queued commands for `tick` to `commands`.
   void take_commands(Tick tick, ProposedCommands& commands);
   /// Refuses the commands that have waited too long for a tick.

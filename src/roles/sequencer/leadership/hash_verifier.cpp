@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/prefetch.hpp"
 #include "cluster/replica_votes.hpp"
 
 namespace tickarena {
@@ -40,6 +41,15 @@ void HashVerifier::remove_replica(ReplicaId replica_id) {
 const HashVerifier::ReplicaReports* HashVerifier::find_replica(ReplicaId replica_id) const {
   const auto replica = std::ranges::find(replicas_, replica_id, &ReplicaReports::replica_id);
   return replica == replicas_.end() ? nullptr : &*replica;
+}
+
+void HashVerifier::prefetch_hashes() const {
+  for (const ReplicaReports& replica : replicas_) {
+    prefetch_line(replica.unverified_hashes.data());
+  }
+  if (!recent_hashes_.empty()) {
+    prefetch_bytes(&recent_hashes_.back(), kCacheLineSize);
+  }
 }
 
 void HashVerifier::add_report(const pb::HashReport& report, Tick committed_tick) {

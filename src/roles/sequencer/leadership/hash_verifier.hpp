@@ -45,6 +45,8 @@ class HashVerifier {
   void remove_replica(ReplicaId replica_id);
   [[nodiscard]] const ReplicaReports* find_replica(ReplicaId replica_id) const;
 
+  /// Prefetches what add_report() reads outside this object.
+  void prefetch_hashes() const;
   /// Ignores repeated ticks, ticks after `committed_tick`, and unknown or diverged replicas.
   void add_report(const pb::HashReport& report, Tick committed_tick);
   /// Records a divergence that was found by other means. Ignores an unknown replica.
@@ -72,7 +74,7 @@ class HashVerifier {
   Tick verified_tick_;
   /// The steady state fits in the inline storage.
   boost::container::small_vector<ReplicaReports, 3> replicas_;
-  boost::container::small_vector<uint64_t, 2> new_state_hashes_;
+  boost::container::small_vector<uint64_t, 3> new_state_hashes_;
   /// The last element is of `verified_tick_`.
   boost::circular_buffer<TickHashes> recent_hashes_{kRecentTickCount};
 };

@@ -74,14 +74,49 @@ LiveArena::LiveArena(LeaderContext& context, const pb::ArenaRecord& arena)
     : context_(context),
       arena_(arena),
       verifier_(get_verified_tick(arena)),
-      supervisor_(context.node, arena, verifier_),
-      checkpointer_(context, arena, verifier_),
       sessions_(context, arena),
       closed_tick_(get_committed_tick(arena)),
       deadline_count_(mix_bits(arena.arena_id()) % kSupervisionInterval),
       has_started_(arena.is_awake()),
       published_state_(get_state()),
-      stopped_at_(context.get_suspension_time({arena.arena_id()})) {}
+      stopped_at_(context.get_suspension_time({arena.arena_id()})),
+      checkpointer_(context, arena, verifier_),
+      supervisor_(context.node, arena, verifier_) {}
+
+void LiveArena::prefetch_for_update(PrefetchStage stage) const {
+  const auto is_supervised = [&] { return (deadline_count_ + 1) % kSupervisionInterval == 0; };
+  if (stage == PrefetchStage::kObject) {
+    prefetch_range(this, &checkpointer_);
+  } else if (stage == PrefetchStage::kLists) {
+    prefetch_object(&arena_);
+    prefetch_object(is_supervised() ? &supervisor_ : nullptr);
+    sessions_.prefetch_queue();
+  } else if (stage == PrefetchStage::kNeighbors) {
+    prefetch_object(&arena_.tail());
+    if (is_supervised()) {
+      prefetch_elements(supervisor_.get_monitor().get_replicas());
+    }
+  }
+}
+
+void LiveArena::prefetch_for_commit(bool has_commands) const {
+  prefetch_range(&tick_cost_, &supervisor_);
+  prefetch_object(has_commands ? &sessions_ : nullptr);
+}
+
+void LiveArena::prefetch_for_report(PrefetchStage stage) const {
+  if (stage == PrefetchStage::kObject) {
+    prefetch_range(this, &sessions_);
+    prefetch_range(&is_idle_, &checkpointer_);
+    prefetch_object(&supervisor_.get_monitor());
+  } else if (stage == PrefetchStage::kLists) {
+    prefetch_object(&arena_);
+    prefetch_elements(supervisor_.get_monitor().get_replicas());
+    verifier_.prefetch_hashes();
+  } else if (stage == PrefetchStage::kNeighbors) {
+    prefetch_object(&arena_.tail());
+  }
+}
 
 void LiveArena::add_update(pb::SequencerEntry& entry, Instant now) {
   if (pending_change_ == PendingChange::kStop) {
@@ -202,7 +237,9 @@ void LiveArena::close_tick(pb::ArenaUpdate& update, ProposedCommands& commands) 
   }
   closed_tick_ = closed_tick_.next();
   update.set_closes_tick(true);
-  if (arena_.properties().engine_version() < physics::kEngineVersion) {
+  has_newest_engine_ =
+      has_newest_engine_ || arena_.properties().engine_version() >= physics::kEngineVersion;
+  if (!has_newest_engine_) {
     update.set_engine_version(physics::kEngineVersion);
   }
   const int previous_count = commands.size();

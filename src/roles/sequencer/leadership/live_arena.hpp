@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "proto/cluster.pb.h"
 #include "proto/replica.pb.h"
 #include "proto/watch.pb.h"
@@ -21,6 +22,11 @@ class LiveArena {
  public:
   /// No update of `arena` may be in flight.
   LiveArena(LeaderContext& context, const pb::ArenaRecord& arena);
+
+  /// These prefetch what add_update(), a committed tick and handle_hash_report() read.
+  void prefetch_for_update(PrefetchStage stage) const;
+  void prefetch_for_commit(bool has_commands) const;
+  void prefetch_for_report(PrefetchStage stage) const;
 
   /// Called at each tick deadline. Adds the arena's next tick and newly verified hashes to `entry`,
   /// and any control records to the context.
@@ -82,8 +88,6 @@ class LiveArena {
   LeaderContext& context_;
   const pb::ArenaRecord& arena_;
   HashVerifier verifier_;
-  ReplicaSupervisor supervisor_;
-  Checkpointer checkpointer_;
   ArenaSessions sessions_;
   std::vector<NodeId> watcher_ids_;
   RouterBacklogs router_backlogs_;
@@ -111,6 +115,12 @@ class LiveArena {
   int cost_report_count_ = 0;
   /// While the arena is unused: the tick from which it hibernates. Otherwise 0.
   Tick hibernation_tick_;
+  /// Saves reading the record's properties in every tick.
+  bool has_newest_engine_ = false;
+
+  // Most calls of add_update() read no field from here on.
+  Checkpointer checkpointer_;
+  ReplicaSupervisor supervisor_;
 };
 
 using LiveArenas = std::map<ArenaId, LiveArena>;

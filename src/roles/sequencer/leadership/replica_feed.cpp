@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "base/wire_fields.hpp"
+#include "base/prefetch.hpp"
+#include "base/wire_scalars.hpp"
 #include "history/records/history_chunk.hpp"
 #include "roles/sequencer/leadership/expected_cost.hpp"
 
@@ -47,9 +48,12 @@ void ReplicaFeed::update_replicas(const pb::ArenaRecord& arena,
     }
   }
   if (arena.replicas().empty()) {
-    arenas_.erase({arena.arena_id()});
-  } else {
-    arenas_[{arena.arena_id()}] = &arena;
+    arenas_.erase(ArenaId{arena.arena_id()});
+    return;
+  }
+  FedArena& fed_arena = arenas_[{arena.arena_id()}] = {&arena};
+  for (const pb::ReplicaRecord& replica : arena.replicas()) {
+    fed_arena.simulators.push_back(&simulators_[{replica.node_id()}]);
   }
 }
 
@@ -57,7 +61,7 @@ void ReplicaFeed::remove_arena(const pb::ArenaRecord& arena) {
   for (const pb::ReplicaRecord& replica : arena.replicas()) {
     get_update({replica.node_id()}).add_released_arena_ids(arena.arena_id());
   }
-  arenas_.erase({arena.arena_id()});
+  arenas_.erase(ArenaId{arena.arena_id()});
 }
 
 void ReplicaFeed::add_assignment(const pb::ArenaRecord& arena, const pb::ReplicaRecord& replica) {
@@ -77,22 +81,36 @@ void ReplicaFeed::add_assignment(const pb::ArenaRecord& arena, const pb::Replica
   assignment.set_is_suspect(get_verified_tick(arena).value < arena.suspect_tick());
 }
 
+void ReplicaFeed::prefetch_arena(ArenaId arena_id) const {
+  if (const auto entry = arenas_.find(arena_id); entry != arenas_.end()) {
+    prefetch_object(&entry->second);
+  }
+}
+
 void ReplicaFeed::add_tick(const pb::ArenaRecord& arena, const pb::LoggedTick& tick,
                            bool requests_checkpoint) {
-  committed_tick_.Clear();
-  committed_tick_.set_arena_id(arena.arena_id());
-  committed_tick_.set_tick(tick.tick());
-  committed_tick_.set_requests_checkpoint(requests_checkpoint);
-  for (const pb::LoggedCommand& logged : tick.commands()) {
-    pb::LoggedCommand& command = *committed_tick_.add_commands();
-    command.set_participant_id(logged.participant_id());
-    command.set_is_teacher(logged.is_teacher());
-    command.set_data(logged.data());
+  const auto entry = arenas_.find({arena.arena_id()});
+  if (entry == arenas_.end()) {
+    return;
   }
-  committed_tick_.SerializeToString(&encoded_tick_);
-  for (const pb::ReplicaRecord& replica : arena.replicas()) {
-    append_wire_field(simulators_[{replica.node_id()}].encoded_ticks,
-                      pb::TickBatch::kTicksFieldNumber, encoded_tick_);
+  WireScalars<3> header;
+  header.add_varint(pb::CommittedTick::kArenaIdFieldNumber, arena.arena_id());
+  header.add_varint(pb::CommittedTick::kTickFieldNumber, tick.tick());
+  header.add_varint(pb::CommittedTick::kRequestsCheckpointFieldNumber, requests_checkpoint ? 1 : 0);
+  encoded_commands_.clear();
+  for (const pb::LoggedCommand& command : tick.commands()) {
+    WireScalars<3> fields;
+    fields.add_varint(pb::LoggedCommand::kParticipantIdFieldNumber, command.participant_id());
+    fields.add_varint(pb::LoggedCommand::kIsTeacherFieldNumber, command.is_teacher() ? 1 : 0);
+    fields.add_size(pb::LoggedCommand::kDataFieldNumber, command.data().size());
+    append_wire_parts(encoded_commands_, pb::CommittedTick::kCommandsFieldNumber,
+                      fields.get_bytes(), ByteView(command.data()));
+  }
+  encoded_tick_.clear();
+  append_wire_parts(encoded_tick_, pb::TickBatch::kTicksFieldNumber, header.get_bytes(),
+                    ByteView(encoded_commands_));
+  for (Simulator* simulator : entry->second.simulators) {
+    simulator->encoded_ticks += encoded_tick_;
   }
 }
 
@@ -102,9 +120,9 @@ void ReplicaFeed::synchronize(NodeId node_id, Simulator& simulator) {
   update.set_is_complete(true);
   update.clear_assignments();
   for (const auto& [arena_id, arena] : arenas_) {
-    for (const pb::ReplicaRecord& replica : arena->replicas()) {
+    for (const pb::ReplicaRecord& replica : arena.record->replicas()) {
       if (replica.node_id() == node_id.value) {
-        add_assignment(*arena, replica);
+        add_assignment(*arena.record, replica);
       }
     }
   }

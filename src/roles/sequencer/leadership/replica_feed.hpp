@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "proto/replica.pb.h"
@@ -21,6 +23,8 @@ class ReplicaFeed {
   void update_replicas(const pb::ArenaRecord& arena, const ReplicaRecords& previous_replicas,
                        const pb::ReplicaChange& change);
   void remove_arena(const pb::ArenaRecord& arena);
+  void prefetch_arena(ArenaId arena_id) const;
+  /// `arena` must have been passed to update_replicas() with its present replicas.
   void add_tick(const pb::ArenaRecord& arena, const pb::LoggedTick& tick, bool requests_checkpoint);
 
   /// Sends the assignments, then the ticks added since the last call, which closed at `closed_at`.
@@ -36,16 +40,23 @@ class ReplicaFeed {
     Bytes encoded_ticks;
   };
 
+  struct FedArena {
+    const pb::ArenaRecord* record;
+    /// Of `record->replicas()`, which would cost a cache miss each in every tick.
+    boost::container::small_vector<Simulator*, 3> simulators;
+  };
+
   pb::AssignmentUpdate& get_update(NodeId node_id);
   void add_assignment(const pb::ArenaRecord& arena, const pb::ReplicaRecord& replica);
   void synchronize(NodeId node_id, Simulator& simulator);
 
   LeaderContext& context_;
+  /// No element is ever removed.
   std::map<NodeId, Simulator> simulators_;
   /// The arenas that have replicas.
-  std::map<ArenaId, const pb::ArenaRecord*> arenas_;
+  boost::unordered_flat_map<ArenaId, FedArena, std::hash<ArenaId>> arenas_;
   /// Members, so that their memory is reused.
-  pb::CommittedTick committed_tick_;
+  Bytes encoded_commands_;
   Bytes encoded_tick_;
   Bytes encoded_message_;
 };

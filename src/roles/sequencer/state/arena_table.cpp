@@ -39,14 +39,14 @@ std::optional<pb::ArenaDescription> ArenaTable::find_summary(ArenaId arena_id) c
 }
 
 pb::ArenaRecord* ArenaTable::find_arena_to_change(ArenaId arena_id) {
-  const auto arena = arenas_.find(arena_id);
-  if (arena == arenas_.end()) {
+  const auto arena = record_index_.find(arena_id);
+  if (arena == record_index_.end()) {
     return nullptr;
   }
   if (snapshot_writer_) {
-    snapshot_writer_->preserve_record(arena->second);
+    snapshot_writer_->preserve_record(*arena->second);
   }
-  return &arena->second;
+  return arena->second;
 }
 
 void ArenaTable::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
@@ -108,13 +108,14 @@ pb::ArenaRecord& ArenaTable::insert_arena(pb::ArenaRecord arena) {
     snapshot_writer_->exclude_arena(arena_id);
   }
   created_arenas_.emplace(get_creation_key(arena.properties()), arena_id);
-  return arenas_.emplace(arena_id, std::move(arena)).first->second;
+  return *(record_index_[arena_id] = &arenas_.emplace(arena_id, std::move(arena)).first->second);
 }
 
 void ArenaTable::erase_arena(pb::ArenaRecord& arena) {
   prepare_tail_removal(arena);
   created_arenas_.erase(get_creation_key(arena.properties()));
   participant_indexes_.erase(ArenaId{arena.arena_id()});
+  record_index_.erase(ArenaId{arena.arena_id()});
   arenas_.erase(ArenaId{arena.arena_id()});
 }
 
@@ -179,6 +180,7 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
   log_generation_ = {parsed.log_generation()};
   snapshot_writer_.reset();
   arenas_.clear();
+  record_index_.clear();
   created_arenas_.clear();
   participant_indexes_.clear();
   for (pb::ArenaRecord& arena : *parsed.mutable_arenas()) {

@@ -16,6 +16,7 @@
 #include "roles/sequencer/state/directory_state.hpp"
 #include "roles/sequencer/state/log_lineage.hpp"
 #include "roles/sequencer/state/recent_creations.hpp"
+#include "roles/sequencer/storage/entry_prefetcher.hpp"
 #include "roles/sequencer/storage/snapshot_writer.hpp"
 
 namespace tickarena {
@@ -28,6 +29,8 @@ inline constexpr uint64_t kForcedGenerationSpread = 5;
 class ArenaTable {
  public:
   explicit ArenaTable(PartitionId partition_id) : partition_id_(partition_id) {}
+  ArenaTable(const ArenaTable&) = delete;
+  ArenaTable& operator=(const ArenaTable&) = delete;
 
   /// Returns null if the arena does not exist, is archived, or waits for the blobs of a restore.
   /// The address is stable until the arena is deleted or archived, or a snapshot is loaded.
@@ -42,6 +45,7 @@ class ArenaTable {
   [[nodiscard]] std::optional<pb::ArenaDescription> find_summary(ArenaId arena_id) const;
   /// Returns the arenas that are not archived.
   [[nodiscard]] const ArenaRecords& get_arenas() const { return arenas_; }
+  [[nodiscard]] const ArenaRecordIndex& get_record_index() const { return record_index_; }
   [[nodiscard]] const ArenaCatalog& get_catalog() const { return catalog_; }
   [[nodiscard]] const DirectoryState& get_directory() const { return directory_; }
 
@@ -114,6 +118,7 @@ class ArenaTable {
   LogGeneration restore_generation_;
   DirectoryState directory_{partition_id_};
   ArenaRecords arenas_;
+  ArenaRecordIndex record_index_;
   ArenaCatalog catalog_;
   /// Of the arenas that are not archived.
   std::map<CreationKey, ArenaId> created_arenas_;

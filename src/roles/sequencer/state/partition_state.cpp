@@ -103,7 +103,7 @@ void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* obser
   for (pb::ControlRecord& record : *entry.mutable_records()) {
     apply_record(record, observer);
   }
-  prefetcher_.prefetch_records(get_arenas(), entry);
+  prefetcher_.prefetch_records(table_.get_record_index(), entry);
   std::span<const pb::ProposedCommand* const> commands(entry.commands().data(),
                                                        entry.commands_size());
   for (const pb::ArenaUpdate& update : entry.updates()) {
@@ -315,7 +315,9 @@ void PartitionState::apply_update(pb::ArenaRecord& arena, const pb::ArenaUpdate&
     arena.mutable_scheduled_ticks()->DeleteSubrange(0, 1);
   }
   save_commands(arena, commands, observer);
-  upgrade_engine(arena, update.engine_version(), closing_tick_);
+  if (update.engine_version() != 0) {
+    upgrade_engine(arena, update.engine_version(), closing_tick_);
+  }
   append_tick(tail, closing_tick_);
   arena.set_command_count(arena.command_count() + closing_tick_.commands_size());
   if (observer != nullptr) {

@@ -16,19 +16,23 @@ template <typename Elements>
 
 }  // namespace
 
-void EntryPrefetcher::prefetch_records(const ArenaRecords& arenas,
+void EntryPrefetcher::prefetch_records(const ArenaRecordIndex& arenas,
                                        const pb::SequencerEntry& entry) {
   arenas_.clear();
+  verified_arenas_.clear();
   senders_.clear();
   int end_index = 0;
   for (const pb::ArenaUpdate& update : entry.updates()) {
     int index = end_index;
     end_index = std::min(index + static_cast<int>(update.command_count()), entry.commands_size());
     if (const auto found = arenas.find({update.arena_id()}); found != arenas.end()) {
-      prefetch_object(arenas_.emplace_back(&found->second));
+      prefetch_object(arenas_.emplace_back(found->second));
+      if (!update.verified_hashes().empty()) {
+        verified_arenas_.push_back(found->second);
+      }
       for (; index < end_index; ++index) {
         senders_.push_back(
-            {&found->second, static_cast<int>(entry.commands(index).participant_id()) - 1});
+            {found->second, static_cast<int>(entry.commands(index).participant_id()) - 1});
       }
     }
   }
@@ -39,11 +43,15 @@ void EntryPrefetcher::prefetch_records(const ArenaRecords& arenas,
 void EntryPrefetcher::prefetch_arenas() {
   for (const pb::ArenaRecord* arena : arenas_) {
     prefetch_object(&arena->tail());
-    prefetch_object(&arena->properties());
   }
-  for (const pb::ArenaRecord* arena : arenas_) {
+  for (const pb::ArenaRecord* arena : verified_arenas_) {
+    prefetch_object(&arena->properties());
     prefetch_end(arena->tail().state_hashes());
     prefetch_object(&arena->tail().encoded_ticks());
+  }
+  for (const Sender& sender : senders_) {
+    prefetch_object(&sender.arena->tail().encoded_ticks());
+    prefetch_line(sender.arena->participants().data());
   }
   for (const Sender& sender : senders_) {
     const pb::HistoryChunk& tail = sender.arena->tail();

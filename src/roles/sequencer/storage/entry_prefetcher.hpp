@@ -1,11 +1,15 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "proto/partition.pb.h"
-#include "roles/sequencer/storage/snapshot_writer.hpp"
 
 namespace tickarena {
+
+/// Finds a record without a cache miss per level of a tree.
+using ArenaRecordIndex = boost::unordered_flat_map<ArenaId, pb::ArenaRecord*, std::hash<ArenaId>>;
 
 /// Loads the records that an entry's ticks and commands will change into the cache.
 ///
@@ -14,7 +18,7 @@ namespace tickarena {
 /// (journal/sequencer-cost.md).
 class EntryPrefetcher {
  public:
-  void prefetch_records(const ArenaRecords& arenas, const pb::SequencerEntry& entry);
+  void prefetch_records(const ArenaRecordIndex& arenas, const pb::SequencerEntry& entry);
 
  private:
   struct Sender {
@@ -27,6 +31,8 @@ class EntryPrefetcher {
 
   /// Members, so that their memory is reused.
   std::vector<const pb::ArenaRecord*> arenas_;
+  /// Those of `arenas_` that get hashes.
+  std::vector<const pb::ArenaRecord*> verified_arenas_;
   std::vector<Sender> senders_;
   std::vector<const pb::ParticipantRecord*> participants_;
 };

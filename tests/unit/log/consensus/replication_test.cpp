@@ -36,6 +36,47 @@ TEST(Replication, LeaderSendsWhileItSyncs) {
   EXPECT_EQ(cluster.get_checker().get_last_index(), index);
 }
 
+class GroupedEntries : public testing::Test {
+ protected:
+  /// Proposes an entry that a follower defers, and waits for one tick period.
+  LogIndex propose_large_entry() {
+    const LogIndex index =
+        cluster_.propose(kNodeA, kPartition, LogOptions().grouped_entry_bytes_min).value();
+    cluster_.run_for(kTickPeriod);
+    return index;
+  }
+
+  uint64_t count_unapplied_entries(NodeId node_id) {
+    const PartitionStatus status = cluster_.get_status(node_id).value();
+    return status.commit_index.value - status.applied_index.value;
+  }
+
+  CheckedCluster cluster_;
+};
+
+TEST_F(GroupedEntries, FollowerAppliesFourTogetherAndTheLastOnesAfterATimeout) {
+  uint64_t unapplied_count_max = 0;
+  for (int index = 0; index < 10; ++index) {
+    const LogIndex proposed_index = propose_large_entry();
+    EXPECT_EQ(cluster_.get_status(kNodeA)->applied_index, proposed_index);
+    unapplied_count_max = std::max(unapplied_count_max, count_unapplied_entries(kNodeB));
+  }
+  EXPECT_EQ(unapplied_count_max, 3);
+  cluster_.run_for(100ms);
+  EXPECT_EQ(cluster_.get_status(kNodeB)->applied_index, cluster_.get_status(kNodeA)->last_index);
+}
+
+TEST_F(GroupedEntries, NewLeaderDoesNotWaitForItsGroup) {
+  propose_large_entry();
+  propose_large_entry();
+  ASSERT_EQ(count_unapplied_entries(kNodeB), 1);
+  cluster_.kill_node(kNodeA);
+  cluster_.run_for(30ms);
+  const NodeList leader_ids = cluster_.find_leaders();
+  ASSERT_EQ(leader_ids.size(), 1);
+  EXPECT_EQ(count_unapplied_entries(leader_ids[0]), 0);
+}
+
 TEST(Replication, FollowerRefusesProposalsAndReads) {
   CheckedCluster cluster;
   EXPECT_EQ(cluster.propose(kNodeB).error().code, ErrorCode::kNoQuorum);
