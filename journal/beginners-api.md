@@ -55,6 +55,6 @@ The sandbox has no `SharedArrayBuffer`, so a program cannot block.
 
 `python_source.ts` finds them by name, as a fixed point, on Lezer's syntax tree, and inserts text without adding lines. Sensor reads do not wait, so they work
 in a comprehension; a `while` loop that reads them gets the wait instead. A wait in a place that cannot have one is a syntax error with its line.
-A waiting function that is passed to a built-in such as `map()` is not detected, and does not run.
+So is a waiting function that is passed to a built-in such as `map()`.
 
-Downloads on demand, compressed with gzip: Python 273 kB (interpreter 192, runtime 62, editor mode 19); blocks 197 kB.
+Downloads on demand, in the gzip copies that the gateway now sends: Python 273 kB (interpreter 192, runtime 62, editor mode 19); blocks 197 kB.

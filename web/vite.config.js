@@ -1,5 +1,6 @@
-import { readdirSync, readFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { URL } from "node:url";
+import { gzipSync } from "node:zlib";
 
 const BLOCKLY_MEDIA_URL = new URL("../node_modules/blockly/media/", import.meta.url);
 
@@ -21,10 +22,20 @@ const withoutNodeImports = {
     id.endsWith("micropython.mjs") ? code.replace(/await import\("\w+"\)/g, "undefined") : null,
 };
 
+/** The gateway sends these copies to browsers that accept gzip. */
+const compressedAssets = {
+  name: "compressed-assets",
+  writeBundle({ dir }, bundle) {
+    for (const name of Object.keys(bundle).filter((file) => file.startsWith("assets/"))) {
+      writeFileSync(`${dir}/${name}.gz`, gzipSync(readFileSync(`${dir}/${name}`)));
+    }
+  },
+};
+
 export default {
   logLevel: "warn",
   base: "./",
-  plugins: [blocklyMedia],
+  plugins: [blocklyMedia, compressedAssets],
   worker: { plugins: () => [withoutNodeImports] },
   build: { target: "es2022", chunkSizeWarningLimit: 800, reportCompressedSize: false },
 };

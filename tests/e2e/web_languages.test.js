@@ -9,8 +9,18 @@ async function openEditor(t, language) {
   const links = await fixture.cluster.createArena(SCENE);
   const [page] = await joinInBrowser(t, fixture.browser, [links.student]);
   await clickButton(page, "Code");
+  await page.getByLabel("Language").waitFor();
+  await page.evaluate(() => performance.clearResourceTimings());
   await page.getByLabel("Language").selectOption(language);
   await page.locator("#language:enabled").waitFor();
+  const entries = await page.evaluate(() =>
+    JSON.stringify(performance.getEntriesByType("resource")),
+  );
+  const byteCount = JSON.parse(entries).reduce((sum, entry) => sum + entry.encodedBodySize, 0);
+  assert.ok(
+    language === "JavaScript" || (byteCount > 100_000 && byteCount < 400_000),
+    `${byteCount} bytes`,
+  );
   return page;
 }
 
@@ -53,6 +63,7 @@ print(sorted([robot.measure_distance(a) > 1 for a in (0, 90)], key=lambda v: v),
     ["x = 1\nif x\n    pass", /^Line 2: SyntaxError/],
     ["\nrobot.drive_distance('far')", /^Line 2: ValueError: distance=far must be a number/],
     ["\n\nrobot.turn_degrees(angle=3)", /^Line 3: TypeError: turn_degrees\(\) takes/],
+    ["\nlist(map(robot.turn_degrees, [1]))", /^Line 2: SyntaxError: .*map\(\) cannot call it/],
     ["\n[robot.turn_degrees(a) for a in (1, 2)]", /^Line 2: SyntaxError: turn_degrees\(\) waits/],
   ]) {
     assert.match(await runProgram(page, faultySource), expected);

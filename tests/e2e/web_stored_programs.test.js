@@ -35,7 +35,6 @@ test("a student continues on another device, and neither overwrites the other", 
   await runProgram(first, "// one", "JavaScript: version 1 saved");
   await clickButton(first, "Programs…");
   const second = await openOnNewDevice(t, await copyWithButton(first, "Link for another device"));
-  await clickButton(first, "Close");
   await getEditor(second).getByText("// one").waitFor();
   await getEditor(second).fill("// two");
   await waitForText(second, "JavaScript: version 2 saved");
@@ -54,6 +53,11 @@ test("a student continues on another device, and neither overwrites the other", 
   await clickButton(first, "Edit");
   await waitForText(first, "JavaScript: version 3 saved");
   assert.equal(await readSource(programs[0]), "// one");
+
+  await api.deleteProgram(links.id, programs[0].id);
+  await clickButton(first, "Run");
+  await waitForText(first, "JavaScript: version 1 saved");
+  assert.equal(await readSource((await api.listPrograms(links.id))[1]), "// one");
 });
 
 test("practice is private and starts anew at each run, and only the class's round reports keys", async (t) => {

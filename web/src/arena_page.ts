@@ -153,7 +153,8 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
       addGripperButton(arena, reportKeys);
     }
     getElement("return-rover").hidden = false;
-    getElement("return-rover").onclick = () => reportOutcome(arena.returnRover());
+    getElement("return-rover").onclick = () =>
+      practice ? practice.reset() : reportOutcome(arena.returnRover());
   }
   const roster = practice ? undefined : startPanels(link, arena, cameraControls);
   if (practice?.getMatch()) {

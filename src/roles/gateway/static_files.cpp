@@ -52,6 +52,13 @@ bool is_tag_listed(const HttpRequest& request, std::string_view name, std::strin
   });
 }
 
+/// Sending the plain file is always correct, so any weight counts as a refusal.
+bool accepts_gzip(const HttpRequest& request) {
+  const std::string_view codings = find_header(request.headers, "Accept-Encoding").value_or("");
+  return codings.find("gzip") != std::string_view::npos &&
+         codings.find(';') == std::string_view::npos;
+}
+
 /// Reads `content` in parts, so that a slow client holds no copy of it.
 BodyReader make_reader(ByteView content) {
   constexpr size_t kPartBytes = 32 << 10;
@@ -87,7 +94,7 @@ Result<StaticFiles> load_static_files(const std::string& directory) {
 
 HttpResponse serve_static_file(const StaticFiles& files, const HttpRequest& request) {
   const std::string_view path = request.get_path() == "/" ? "/index.html" : request.get_path();
-  const auto file = files.find(path);
+  auto file = files.find(path);
   if (file == files.end() &&
       find_header(request.headers, "Accept").value_or("").starts_with("text/html")) {
     return {.status = 404,
@@ -97,6 +104,9 @@ HttpResponse serve_static_file(const StaticFiles& files, const HttpRequest& requ
   if (file == files.end()) {
     return make_error_response({ErrorCode::kNotFound, fmt::format("path={} does not exist", path)});
   }
+  const auto compressed_file = files.find(fmt::format("{}.gz", path));
+  const bool is_compressed = compressed_file != files.end() && accepts_gzip(request);
+  file = is_compressed ? compressed_file : file;
   const std::string entity_tag = fmt::format("\"{:016x}\"", hash_bytes(file->second));
   const bool is_cached = is_tag_listed(request, "If-None-Match", entity_tag);
   if (find_header(request.headers, "If-Match") &&
@@ -107,14 +117,22 @@ HttpResponse serve_static_file(const StaticFiles& files, const HttpRequest& requ
   // A page loads the frame for each run, also while this gateway is down. Its URL is unique to the
   // page, so a cached copy outlives no reload.
   const bool is_immutable = path == kProgramFramePath && request.find_query_parameter("page");
-  return {.status = is_cached ? 304U : 200U,
-          .headers = {{"Content-Type", get_content_type(path)},
-                      {"Content-Security-Policy",
-                       path == kProgramFramePath ? kProgramFramePolicy : kContentSecurityPolicy},
-                      {"Cache-Control", is_immutable ? "private, max-age=86400" : "no-cache"},
-                      {"ETag", entity_tag},
-                      {"Content-Length", std::to_string(file->second.size())}},
-          .read_body = is_cached ? BodyReader() : make_reader(file->second)};
+  HttpResponse response{
+      .status = is_cached ? 304U : 200U,
+      .headers = {{"Content-Type", get_content_type(path)},
+                  {"Content-Security-Policy",
+                   path == kProgramFramePath ? kProgramFramePolicy : kContentSecurityPolicy},
+                  {"Cache-Control", is_immutable ? "private, max-age=86400" : "no-cache"},
+                  {"ETag", entity_tag},
+                  {"Content-Length", std::to_string(file->second.size())}},
+      .read_body = is_cached ? BodyReader() : make_reader(file->second)};
+  if (compressed_file != files.end()) {
+    response.headers.push_back({"Vary", "Accept-Encoding"});
+  }
+  if (is_compressed) {
+    response.headers.push_back({"Content-Encoding", "gzip"});
+  }
+  return response;
 }
 
 }  // namespace tickarena

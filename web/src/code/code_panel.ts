@@ -173,6 +173,7 @@ class CodePanel {
         await draftEditor.openProgram(program);
         await this.selectLanguage(program.language);
       },
+      onDelete: () => void draftEditor.verifyStatus(),
       actions: {
         "Save as…": saveCopy,
         ...(arena.role === "student" && { "Link for another device": copyPersonalLink }),

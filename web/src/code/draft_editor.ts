@@ -35,6 +35,15 @@ export class DraftEditor {
     for (const type of ["storage", "pageshow", "focus"]) {
       addEventListener(type, () => this.loadDraft());
     }
+    let { generation } = sync.arena.tickInfo;
+    sync.arena.on("tick", (info) => {
+      if (info.generation !== generation && this.knownSource !== undefined) {
+        // A restore may have taken the stored programs back.
+        void this.verifyStatus();
+        this.scheduleSave(this.language);
+      }
+      generation = info.generation;
+    });
     document.addEventListener("visibilitychange", () =>
       [...this.saveTimers.keys()].forEach((language) => this.scheduleSave(language, 0)),
     );
@@ -72,11 +81,22 @@ export class DraftEditor {
     const source = this.editor.getSource();
     this.writeDraft(source);
     let result: Promise<DraftOrigin> | undefined;
+    const save = () => {
+      // The queue keeps the order of both.
+      void this.verifyStatus();
+      return this.saveDraft(language, source, name);
+    };
     return () =>
-      (result ??= this.saveDraft(language, source, name).catch((error: unknown) => {
+      (result ??= save().catch((error: unknown) => {
         result = undefined;
         throw error;
       }));
+  }
+
+  /** Checks that the servers still have what the status calls saved. */
+  async verifyStatus(): Promise<void> {
+    await this.sync.verifyOrigin(this.language).catch(() => undefined);
+    this.showStatus();
   }
 
   /** The caller then shows the program's language. */

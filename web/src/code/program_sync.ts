@@ -61,6 +61,27 @@ export class ProgramSync {
     );
   }
 
+  /** Follows a deletion or a restore, after which the servers may lack the draft's version. */
+  verifyOrigin(language: ProgramLanguage): Promise<void> {
+    return this.runInOrder(async () => {
+      const origin = this.drafts.readOrigin(language);
+      if (origin?.source === undefined) {
+        return;
+      }
+      const stored = await this.api
+        .getProgram(this.arena.id, origin.id, origin.version)
+        .catch((error: TickarenaError) => {
+          if (error.code !== "not_found") {
+            throw error;
+          }
+        });
+      const isCurrent = JSON.stringify(this.drafts.readOrigin(language)) === JSON.stringify(origin);
+      if (isCurrent && stored?.source !== origin.source) {
+        this.drafts.writeOrigin(language, { ...origin, source: undefined });
+      }
+    });
+  }
+
   private runInOrder<Value>(task: () => Promise<Value>): Promise<Value> {
     const result = this.queue.then(task);
     this.queue = result.catch(() => undefined);

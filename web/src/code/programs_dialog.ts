@@ -15,7 +15,8 @@ export interface ProgramsDialogOptions {
   selection?: { id: number; version: number };
   /** Adds a button that continues with the shown version. */
   onOpen?: (program: StoredProgram) => Promise<void>;
-  /** Further buttons, by label. */
+  onDelete?: () => void;
+  /** Further buttons, by label. Each closes the dialog. */
   actions?: Record<string, () => Promise<void>>;
 }
 
@@ -79,6 +80,7 @@ export async function showProgramsDialog(options: ProgramsDialogOptions): Promis
       const deleteProgram = async () => {
         if (confirm(`Delete “${name}” with all its versions?`)) {
           await api.deleteProgram(arenaId, id);
+          options.onDelete?.();
           closePreview();
           await refreshList();
         }
@@ -95,7 +97,7 @@ export async function showProgramsDialog(options: ProgramsDialogOptions): Promis
 
   await refreshList();
   const buttons = Object.entries(options.actions ?? {}).map(([label, action]) =>
-    createButton(label, () => runAction(() => action().then(refreshList))),
+    createButton(label, () => runAction(() => action().then(() => dialog.close()))),
   );
   dialog.append(
     createElement(

@@ -5,6 +5,9 @@ import { parser } from "@lezer/python";
 
 const COMPREHENSION_PATTERN = /^(\w*ComprehensionExpression|LambdaExpression|ClassDefinition)$/;
 
+/** They would call a function without awaiting it. */
+const CALLING_BUILTINS = ["map", "filter", "sorted", "sort", "min", "max"];
+
 interface Call {
   node: SyntaxNode;
   /** Of the function or method; undefined if an expression selects it. */
@@ -93,6 +96,22 @@ export function insertAwaits(source: string, actionNames: string[], sensorNames:
       [...waitingNames].some((name) => valueNames.has(name)));
   addCallers(waitingNames, mayWait);
 
+  const makeError = (node: SyntaxNode, cause: string) =>
+    Object.assign(new SyntaxError(`${cause}; use a loop or an ordinary function`), {
+      loc: { line: source.slice(0, node.from).split("\n").length },
+    });
+  for (const { node, name = "" } of calls) {
+    const list = CALLING_BUILTINS.includes(name) ? node.getChild("ArgList") : null;
+    for (let value = list?.firstChild; value; value = value.nextSibling) {
+      const valueName = getText(value.name === "MemberExpression" ? value.lastChild : value);
+      const isFunction =
+        value.prevSibling?.name === (/^(map|filter)$/.test(name) ? "(" : "AssignOp");
+      if (isFunction && waitingNames.has(valueName)) {
+        throw makeError(node, `${valueName}() waits, so ${name}() cannot call it`);
+      }
+    }
+  }
+
   const insertions: [offset: number, text: string][] = [];
   const asyncScopes = new Map<number, SyntaxNode>();
   const surround = (node: SyntaxNode, from: number, to: number, prefix: string, suffix: string) => {
@@ -108,11 +127,10 @@ export function insertAwaits(source: string, actionNames: string[], sensorNames:
   }
   for (const call of calls.filter(mayWait)) {
     if (!canWait(call.scope)) {
-      const error = new SyntaxError(
-        `${call.name}() waits, which is not possible in a comprehension, lambda, generator or special method; use a loop or an ordinary function`,
+      throw makeError(
+        call.node,
+        `${call.name}() waits, which is not possible in a comprehension, lambda, generator or special method`,
       );
-      const line = source.slice(0, call.node.from).split("\n").length;
-      throw Object.assign(error, { loc: { line } });
     }
     surround(call.node, call.node.from, call.node.to, "(await _wait(", "))");
   }
