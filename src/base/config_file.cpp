@@ -47,6 +47,7 @@ void visit_keys(Visitor& visitor, ClientEndpointConfig& client) {
   visitor.visit_key("tls_private_key_file", client.tls_private_key_file);
   visitor.visit_key("behind_tls_proxy", client.is_behind_tls_proxy);
   visitor.visit_key("web_directory", client.web_directory);
+  visitor.visit_key("arenas_per_teacher", client.arenas_per_teacher, Presence::kOmittedIfEmpty);
 }
 
 template <typename Visitor>
@@ -76,6 +77,19 @@ void visit_keys(Visitor& visitor, RetentionConfig& retention) {
   visitor.visit_key("history_hours", retention.history_hours);
 }
 
+template <typename Visitor>
+void visit_keys(Visitor& visitor, ObjectStoreConfig& store) {
+  visitor.visit_key("endpoint", store.endpoint, Presence::kRequired);
+  visitor.visit_key("bucket", store.bucket, Presence::kRequired);
+  visitor.visit_key("credentials_file", store.credentials_file, Presence::kRequired);
+  visitor.visit_key("region", store.region);
+  visitor.visit_key("ca_file", store.ca_file);
+  visitor.visit_key("trusted_network", store.is_network_trusted);
+  visitor.visit_key("local_period_s", store.local_period_s);
+  visitor.visit_key("deletion_delay_s", store.deletion_delay_s);
+  visitor.visit_key("abandoned_logs_discarded_at", store.abandoned_logs_discarded_at);
+}
+
 struct Document {
   uint32_t version = kFormatVersion;
   NodeConfig config;
@@ -89,6 +103,7 @@ void visit_keys(Visitor& visitor, Document& document) {
   visitor.visit_key("metrics", document.config.metrics);
   if (document.config.role == NodeRole::kSequencer) {
     visitor.visit_key("retention", document.config.retention);
+    visitor.visit_key("object_store", document.config.object_store, Presence::kOmittedIfEmpty);
   }
   if (serves_clients(document.config.role)) {
     visitor.visit_key("client", document.config.client, Presence::kRequired);
@@ -126,6 +141,11 @@ Result<void> read_value(const toml::node& node, const std::string& path, uint32_
   }
   value = static_cast<uint32_t>(integer);
   return {};
+}
+
+Result<void> read_value(const toml::node& node, const std::string& path,
+                        std::optional<uint32_t>& value) {
+  return read_value(node, path, value.emplace());
 }
 
 Result<void> read_value(const toml::node& node, const std::string& path, NodeRole& value) {
@@ -207,12 +227,9 @@ struct TableWriter {
 
   template <typename Value>
   void visit_key(std::string_view key, Value& value, Presence presence = Presence::kOptional) {
-    if constexpr (std::is_same_v<Value, std::string>) {
-      if (presence == Presence::kOmittedIfEmpty && value.empty()) {
-        return;
-      }
+    if (presence != Presence::kOmittedIfEmpty || value != Value{}) {
+      table.insert(key, convert_value(value));
     }
-    table.insert(key, convert_value(value));
   }
 
   template <typename Value>
@@ -225,6 +242,8 @@ struct TableWriter {
         array.push_back(convert_value(element));
       }
       return array;
+    } else if constexpr (std::is_same_v<Value, std::optional<uint32_t>>) {
+      return value.value_or(0);
     } else if constexpr (std::is_aggregate_v<Value>) {
       TableWriter writer;
       visit_keys(writer, value);
@@ -268,7 +287,8 @@ Result<NodeConfig> load_node_config(const std::filesystem::path& path) {
   for (std::string* value :
        {&config->data_directory, &config->tls_certificate_file, &config->tls_private_key_file,
         &config->cluster.ca_file, &client.token_key_file, &client.token_public_key_file,
-        &client.tls_certificate_file, &client.tls_private_key_file, &client.web_directory}) {
+        &client.tls_certificate_file, &client.tls_private_key_file, &client.web_directory,
+        &config->object_store.credentials_file, &config->object_store.ca_file}) {
     if (!value->empty()) {
       *value = path.parent_path() / *value;
     }

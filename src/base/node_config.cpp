@@ -14,6 +14,7 @@ namespace tickarena {
 namespace {
 
 constexpr uint32_t kThreadCountMax = 256;
+constexpr uint32_t kArenasPerTeacherMax = 10'000;
 constexpr std::array<std::string_view, 4> kLogLevels = {"debug", "info", "warning", "error"};
 
 template <typename Value>
@@ -175,6 +176,11 @@ Result<void> validate_client_table(const NodeConfig& config) {
   }
   const auto address = parse_address_value("client.listen_address", client.listen_address);
   TICKARENA_RETURN_IF_ERROR(address);
+  if (const uint32_t count = client.arenas_per_teacher.value_or(1);
+      count == 0 || count > kArenasPerTeacherMax) {
+    return reject_value("client.arenas_per_teacher", count,
+                        fmt::format("must be 1 to {}", kArenasPerTeacherMax));
+  }
   if (client.token_key_file.empty()) {
     return reject_value("client.token_key_file", "", "must be set on a gateway or router");
   }
@@ -228,6 +234,40 @@ Result<void> validate_metrics_table(const MetricsConfig& metrics) {
   return {};
 }
 
+bool is_dns_name(std::string_view text) {
+  return !text.empty() &&
+         text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == std::string_view::npos;
+}
+
+Result<void> validate_object_store_table(const ObjectStoreConfig& store) {
+  if (store == ObjectStoreConfig{}) {
+    return {};
+  }
+  const bool is_plain = store.endpoint.starts_with("http://");
+  const std::string authority = store.endpoint.substr(
+      std::min(store.endpoint.size(), std::string_view(is_plain ? "http://" : "https://").size()));
+  auto address = parse_host_and_port(authority);
+  address = address ? address : parse_host_and_port(authority + ":1");
+  // The value is not repeated, because a URL can contain a password.
+  if ((!is_plain && !store.endpoint.starts_with("https://")) || !address ||
+      authority.find_first_of("/@?# ") != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "object_store.endpoint must have the form \"https://host\" or "
+                      "\"https://host:port\", without a user or a path");
+  }
+  if (is_plain && !address->is_loopback() && !store.is_network_trusted) {
+    return reject_value("object_store.endpoint", store.endpoint,
+                        "is not encrypted; use https, or set object_store.trusted_network = true");
+  }
+  for (const auto& [key, value] :
+       {std::pair{"object_store.bucket", store.bucket}, {"object_store.region", store.region}}) {
+    if (!is_dns_name(value) || value.starts_with('.')) {
+      return reject_value(key, value, "must consist of lowercase letters, digits, '.' and '-'");
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string_view get_role_name(NodeRole role) {
@@ -254,6 +294,7 @@ Result<void> validate_node_config(const NodeConfig& config) {
   TICKARENA_RETURN_IF_ERROR(validate_cluster_table(config));
   TICKARENA_RETURN_IF_ERROR(validate_metrics_table(config.metrics));
   TICKARENA_RETURN_IF_ERROR(validate_client_table(config));
+  TICKARENA_RETURN_IF_ERROR(validate_object_store_table(config.object_store));
   return validate_distinct_listeners(config);
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -78,6 +79,8 @@ struct ClientEndpointConfig {
   bool is_behind_tls_proxy = false;
   /// Gateway: the built web app. Empty: searched relative to the executable.
   std::string web_directory;
+  /// Gateway: replaces OwnerQuotas::arena_count_max.
+  std::optional<uint32_t> arenas_per_teacher;
 
   bool operator==(const ClientEndpointConfig&) const = default;
 };
@@ -105,6 +108,32 @@ struct RetentionConfig {
   bool operator==(const RetentionConfig&) const = default;
 };
 
+/// The `[object_store]` table of a sequencer. A store keeps the disks' use level as history grows.
+/// It is off by default because it needs a server; configure one before the history outgrows a
+/// disk, or makes starts slow. See journal/object-store.md.
+struct ObjectStoreConfig {
+  /// "https://host" or "http://host", with an optional port. Empty: no store.
+  std::string endpoint;
+  std::string bucket;
+  /// Only a part of the signature.
+  std::string region = "us-east-1";
+  /// Has the line ACCESS_KEY_ID:SECRET_ACCESS_KEY.
+  std::string credentials_file;
+  /// PEM certificates that replace the system's.
+  std::string ca_file;
+  /// Allows "http://" for a host that is not loopback. Off, because packs have students' names.
+  bool is_network_trusted = false;
+  /// An archived arena stays on the disks for this long after its last change.
+  uint32_t local_period_s = 8 * 24 * 3600;
+  /// An object stays this long after its last use, for a rollback of all disks or a forced
+  /// recovery.
+  uint32_t deletion_delay_s = 7 * 24 * 3600;
+  /// Unix time. The logs that forced recoveries had abandoned by then need no objects.
+  uint32_t abandoned_logs_discarded_at = 0;
+
+  bool operator==(const ObjectStoreConfig&) const = default;
+};
+
 /// The configuration of one node. docs/configuration.md describes its TOML form.
 struct NodeConfig {
   NodeId node_id;
@@ -130,6 +159,7 @@ struct NodeConfig {
   ClientEndpointConfig client;
   MetricsConfig metrics;
   RetentionConfig retention;
+  ObjectStoreConfig object_store;
 
   bool operator==(const NodeConfig&) const = default;
 };

@@ -49,6 +49,7 @@ Duration FaultInjector::draw_run_duration() {
 
 void FaultInjector::advance() {
   const Instant now = simulation_.get_time();
+  store_faults_.advance(now);
   while (!undos_.empty() && undos_.begin()->first <= now) {
     undos_.extract(undos_.begin()).mapped()();
   }
@@ -71,6 +72,7 @@ void FaultInjector::advance() {
 
 void FaultInjector::heal() {
   spdlog::info("FAULT healing");
+  store_faults_.heal();
   while (!undos_.empty()) {
     undos_.extract(undos_.begin()).mapped()();
   }

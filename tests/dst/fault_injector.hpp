@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dst/harness.hpp"
+#include "dst/store_faults.hpp"
 
 namespace tickarena::dst {
 
@@ -94,6 +95,7 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   std::deque<Participant>& participants_;
   DiskDamage& disk_damage_;
+  StoreFaults store_faults_{cluster_, simulation_.get_options().seed};
   std::vector<Fault> enabled_faults_;
   /// Stretches some runs, so that their faults outlast the longer timeouts.
   int time_scale_;

@@ -4,6 +4,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "dst/store_faults.hpp"
 
 namespace tickarena::dst {
 namespace {
@@ -25,13 +26,20 @@ Obstacle add_situation(std::string_view situation, const Obstacle& obstacle) {
 
 }  // namespace
 
-Harness::Harness(uint64_t seed, bool needs_small_segments)
-    : simulation(draw_simulation_options(seed)),
-      cluster(simulation, draw_cluster_shape(random, needs_small_segments)) {
+Harness::Harness(uint64_t seed, bool needs_small_segments, bool may_force_recovery)
+    : simulation(draw_simulation_options(seed)), cluster(simulation, [&] {
+        ClusterShape shape = draw_cluster_shape(random, needs_small_segments);
+        draw_object_store(seed, may_force_recovery, shape);
+        return shape;
+      }()) {
   set_coverage_observer([this](std::string_view name) {
     spdlog::debug("branch {}", name);
     if (!branches.contains(name)) {
       branches.emplace(name);
+      // No fault removes an object, so only the cluster can have lost it.
+      if (name == "store.blob_lost") {
+        violations.push_back({"saved", "a blob in the object store was reported as lost"});
+      }
     }
     if (on_branch) {
       on_branch(name);

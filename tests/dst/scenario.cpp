@@ -73,7 +73,8 @@ class Scenario {
       : schedule_(schedule),
         has_gateway_students_(mix_bits(mix_bits(~seed)) % 3 == 0),
         has_match_(mix_bits(mix_bits(~seed)) % 7 == 0),
-        harness_(seed, schedule != nullptr && schedule->needs_small_segments) {}
+        harness_(seed, schedule != nullptr && schedule->needs_small_segments,
+                 schedule != nullptr && schedule->kind == ScheduleKind::kDataLoss) {}
 
   ScenarioResult run(std::function<void()> on_time_advanced) {
     harness_.on_time_advanced = std::move(on_time_advanced);

@@ -127,6 +127,11 @@ void SimulatedCluster::start_node(SimulatedNode& node) {
       resources.extra_event_loops.push_back(&node.machine->add_event_loop());
     }
   }
+  if (node.config.role == NodeRole::kSequencer && !shape_.object_store.endpoint.empty()) {
+    node.config.object_store = shape_.object_store;
+    resources.sequencer_options.offload.store =
+        &node.machine->adopt(bucket_.create_client(environment));
+  }
   auto started = Node::start(environment, node.config, std::move(resources));
   if (started) {
     node.node = &node.machine->adopt(std::move(*started));

@@ -6,6 +6,7 @@
 
 #include "app/node/node.hpp"
 #include "cluster/auth/token.hpp"
+#include "support/simulated_bucket.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena::dst {
@@ -18,6 +19,8 @@ struct ClusterShape {
   uint32_t gateway_count = 2;
   /// Further event loops of each router.
   uint32_t router_loop_count = 0;
+  /// Of every sequencer. Any endpoint selects the simulated bucket.
+  ObjectStoreConfig object_store;
   /// The options of every node.
   NodeResources resources;
 };
@@ -53,6 +56,7 @@ class SimulatedCluster {
   void start_all_nodes();
 
   [[nodiscard]] const ClusterShape& get_shape() const { return shape_; }
+  [[nodiscard]] SimulatedBucket& get_bucket() { return bucket_; }
   /// Returns how many of a partition's members may fail: 1 of 3, or 2 of 5.
   [[nodiscard]] size_t get_minority_size() const { return shape_.replication_factor / 2; }
   [[nodiscard]] std::deque<SimulatedNode>& get_nodes() { return nodes_; }
@@ -76,6 +80,7 @@ class SimulatedCluster {
 
   Simulation& simulation_;
   ClusterShape shape_;
+  SimulatedBucket bucket_{simulation_};
   std::deque<SimulatedNode> nodes_;
   PartitionId last_partition_id_{1};
 };

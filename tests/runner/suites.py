@@ -47,6 +47,7 @@ BUILD_TESTS = Job(
     is_isolated=False,
     dependencies=[INSTALL_PYTHON_SDK],
 )
+INSTALL_MINIO = Job("build/minio", ["scripts/install-minio"], is_isolated=False)
 BUILD_SANITIZE = make_build_job("sanitize", "all", HALF_CORE_COUNT)
 BUILD_THREAD = make_build_job("thread", "tickarena", QUARTER_CORE_COUNT)
 BUILD_FUZZ = make_build_job("fuzz", "tickarena-fuzz", QUARTER_CORE_COUNT)
@@ -103,7 +104,8 @@ def list_ctest_jobs(suite: str, preset: str) -> Iterator[Job]:
 def list_unittest_jobs(suite: str, core_count: int, *builds: Job) -> Iterator[Job]:
     directory = f"tests/{suite}"
     import_paths = [
-        Path("tests", name).resolve() for name in ("operations", "access", "independent")
+        Path("tests", name).resolve()
+        for name in ("operations", "access", "independent", "regression")
     ]
     environment = {"PYTHONPATH": os.pathsep.join(map(str, import_paths))}
     test_ids = subprocess.check_output(
@@ -214,6 +216,7 @@ DEFAULT_SUITES: Suites = {
     "independent": list_independent_jobs,
     "access": lambda: list_unittest_jobs("access", 2),
     "regression": lambda: list_unittest_jobs("regression", 2),
+    "object_store": lambda: list_unittest_jobs("object_store", 2, INSTALL_MINIO),
     "conformance": lambda: list_unittest_jobs("conformance", 2),
     "e2e": lambda: list_node_jobs("e2e"),
     "lessons": lambda: list_node_jobs("lessons"),

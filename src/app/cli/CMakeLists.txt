@@ -1,6 +1,6 @@
 tickarena_add_library(cli tickarena::local_cluster tickarena::native_client tickarena::node
                       tickarena::backup tickarena::experiment tickarena::heap tickarena::scene
-                      nlohmann_json::nlohmann_json)
+                      tickarena::s3 nlohmann_json::nlohmann_json)
 
 set(haproxy_file ${PROJECT_SOURCE_DIR}/deploy/haproxy/haproxy.cfg)
 file(READ ${haproxy_file} haproxy_text)

@@ -2,14 +2,28 @@
 
 #include "app/cli/table.hpp"
 #include "app/offline/log_export.hpp"
+#include "base/config_file.hpp"
+#include "runtime/s3/s3_client.hpp"
 
 namespace tickarena::cli {
 
 Result<void> run_log_export(const StorageOptions& options, const std::string& backup_path,
-                            bool prints_json) {
+                            const std::string& config_file, bool prints_json) {
+  ReplayedPartition::RangeReader read_range;
+  if (!config_file.empty()) {
+    const Result<NodeConfig> config = load_node_config(config_file);
+    TICKARENA_RETURN_IF_ERROR(config);
+    if (config->object_store.endpoint.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has no [object_store] table", config_file);
+    }
+    auto client = S3Client::create(config->object_store);
+    TICKARENA_RETURN_IF_ERROR(client);
+    read_range = std::bind_front(&S3Client::read_range, std::shared_ptr(std::move(*client)));
+  }
   const Result<LogExport> result = export_logs(
       options.directory, backup_path,
-      options.partition_id ? std::optional(PartitionId{*options.partition_id}) : std::nullopt);
+      options.partition_id ? std::optional(PartitionId{*options.partition_id}) : std::nullopt,
+      read_range);
   TICKARENA_RETURN_IF_ERROR(result);
   Json arenas = Json::array();
   for (const ExportedArena& arena : result->arenas) {

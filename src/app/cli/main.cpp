@@ -506,13 +506,14 @@ class CommandLine {
     dump.add_option("--partition", storage_.partition_id, "Default: all");
     CLI::App& export_log =
         add_command(log, "export", "Write the arenas of a stopped or quarantined log into a backup",
-                    [this] { return run_log_export(storage_, path_, prints_json_); });
+                    [this] { return run_log_export(storage_, path_, config_file_, prints_json_); });
     export_log
         .add_option("directory", storage_.directory,
                     "A data directory, or its quarantine/lost-PARTITION-N")
         ->required();
     export_log.add_option("backup", path_, "An empty directory, for `restore`")->required();
     export_log.add_option("--partition", storage_.partition_id, "Default: all");
+    export_log.add_option("--config", config_file_, "A sequencer's file, for its object store");
     add_json_flag(export_log);
     CLI::App& declare = add_log_command(
         "declare-lost", "Resume partitions whose recovery waits for lost sequencers; may lose data",

@@ -20,6 +20,7 @@
 #include "runtime/process_usage.hpp"
 #include "runtime/runtime.hpp"
 #include "runtime/runtime_memory.hpp"
+#include "runtime/s3/s3_store.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -203,6 +204,13 @@ Result<void> run_node(const std::string& config_file) {
     writer.add_counter({"log_lines_dropped_total", "Log lines that were never written."},
                        log.get_dropped_line_count());
   };
+  std::optional<S3Store> object_store;
+  if (!config->object_store.endpoint.empty()) {
+    auto client = S3Client::create(config->object_store);
+    TICKARENA_RETURN_IF_ERROR(client);
+    resources->sequencer_options.offload.store =
+        &object_store.emplace(runtime.get_environment(), std::move(*client));
+  }
   const auto node = Node::start(runtime.get_environment(), *config, std::move(*resources));
   TICKARENA_RETURN_IF_ERROR(node);
   const auto certificate_observer =
@@ -242,6 +250,9 @@ Result<void> check_node_config(const std::string& config_file) {
   TICKARENA_RETURN_IF_ERROR(config);
   TICKARENA_RETURN_IF_ERROR(load_resources(*config));
   TICKARENA_RETURN_IF_ERROR(Runtime::create({.tls = make_runtime_options(*config).tls}));
+  if (!config->object_store.endpoint.empty()) {
+    TICKARENA_RETURN_IF_ERROR(S3Client::create(config->object_store));
+  }
   fmt::print("{} is valid\n", config_file);
   return {};
 }

@@ -233,9 +233,15 @@ Result<void> show_cluster_status(ApiClient& client, const ConnectionOptions& con
   TICKARENA_RETURN_IF_ERROR(redundancy);
   Problems problems = redundancy->at("problems");
   // Lost data is no reason for `tickarena wait` to fail, so it is not in that list.
+  std::string store_problem;
   for (const Json& partition : cluster->at("partitions")) {
     std::ranges::transform(partition.at("lost_blobs"), std::back_inserter(problems),
                            describe_lost_blob);
+    store_problem = std::max(store_problem, partition.value("object_store_problem", ""));
+  }
+  // Neither is a failing object store, which every leader reports.
+  if (!store_problem.empty()) {
+    problems.push_back(store_problem);
   }
   if (prints_json) {
     cluster->update({{"is_ready", readiness.has_value()}, {"problems", problems}});

@@ -3,6 +3,7 @@
 #include "app/offline/replayed_partition.hpp"
 #include "base/compression.hpp"
 #include "base/hash.hpp"
+#include "history/records/stored_blobs.hpp"
 #include "log/consensus/log_store.hpp"
 #include "log/storage/blob_quarantine.hpp"
 #include "log/storage/whole_file.hpp"
@@ -76,7 +77,7 @@ Result<void> describe_arenas(FileSystem& file_system, PartitionId partition_id,
     *inventory.add_arenas() = arena;
     const ArenaId arena_id{arena.arena_id()};
     std::vector<std::string> names =
-        partition.read_record(arena_id).map(list_arena_blobs).value_or(std::vector<std::string>());
+        partition.read_record(arena_id).map(list_local_blobs).value_or(std::vector<std::string>());
     if (const std::optional<std::string> name = partition.find_record_name(arena_id)) {
       names.push_back(*name);
     }

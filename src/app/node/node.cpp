@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -23,6 +25,17 @@ std::vector<ControllerAddress> get_controller_addresses(const ClusterConfig& clu
     addresses.push_back({controller.node_id, controller.peer_address});
   }
   return addresses;
+}
+
+void set_offload_options(const NodeConfig& config, SequencerOptions& options) {
+  OffloadOptions& offload = options.offload;
+  offload.instance_digest = hash_bytes(config.cluster.get_qualified_id());
+  offload.local_period = std::chrono::seconds(config.object_store.local_period_s);
+  offload.deletion_delay = std::chrono::seconds(config.object_store.deletion_delay_s);
+  offload.discarded_generation = config.object_store.abandoned_logs_discarded_at;
+  // Only an archived arena is evicted.
+  options.archival_delay =
+      std::min<Duration>(options.archival_delay, std::max(offload.local_period, 1s));
 }
 
 }  // namespace
@@ -82,6 +95,8 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
                                        resources.router_options, resources.extra_event_loops);
     return router_->listen();
   }
+  resources.owner_quotas.arena_count_max =
+      config.client.arenas_per_teacher.value_or(resources.owner_quotas.arena_count_max);
   gateway_ =
       std::make_unique<Gateway>(environment_, network_, cluster_, std::move(*authority),
                                 GatewayOptions{.listen_address = config.client.listen_address,
@@ -108,6 +123,9 @@ Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resou
       std::chrono::seconds(24h) * config.retention.arena_days;
   if (const uint64_t hours = config.retention.history_hours; hours != 0) {
     resources.sequencer_options.history_retention_ticks = hours * 3600 * kTicksPerSecond;
+  }
+  if (!config.object_store.endpoint.empty()) {
+    set_offload_options(config, resources.sequencer_options);
   }
   sequencer_ = std::make_unique<Sequencer>(environment_, network_, cluster_, *log_host_,
                                            resources.sequencer_options);

@@ -58,7 +58,7 @@ void drop_unusable_checkpoints(const ReplayedPartition& partition, pb::ArenaReco
   for (const auto& checkpoints : {arena.kept_checkpoints(), arena.checkpoints()}) {
     for (const pb::CheckpointRecord& checkpoint : checkpoints) {
       const std::string name = get_checkpoint_name({arena.arena_id()}, {checkpoint.tick()});
-      const Result<Bytes> content = partition.read_frame(name).and_then(decompress_blob);
+      const Result<Bytes> content = partition.read_frame(name, &arena).and_then(decompress_blob);
       if (!content || (checkpoint.digest() != 0 && hash_bytes(*content) != checkpoint.digest())) {
         drop_checkpoint(name, arena);
       }
@@ -78,7 +78,7 @@ Result<pb::ArenaRecord> make_backup_record(const ReplayedPartition& partition, A
   // Each state of an arena is a backup entry of its own, which a restore adds beside the others.
   arena->mutable_properties()->set_history_id(hash_bytes(arena->SerializeAsString()));
   for (const std::string& name : list_arena_blobs(*arena)) {
-    const Result<Bytes> frame = partition.read_frame(name);
+    const Result<Bytes> frame = partition.read_frame(name, &*arena);
     TICKARENA_RETURN_IF_ERROR(frame);
     (*arena->mutable_blob_digests())[name] = hash_bytes(*frame);
   }
@@ -89,15 +89,19 @@ struct LogExporter {
   fs::path source;
   bool is_from_older_release = false;
   BackupDirectory backup;
+  ReplayedPartition::RangeReader read_range;
   BackupManifest manifest{.is_export = true};
   LogExport result;
 
-  Result<void> write_arena(const ReplayedPartition& partition, const pb::ArenaRecord& arena) {
+  Result<void> write_arena(const ReplayedPartition& partition, pb::ArenaRecord arena) {
     const std::string entry = BackupDirectory::get_entry_name(summarize_arena(arena));
     for (const std::string& name : list_arena_blobs(arena)) {
-      TICKARENA_RETURN_IF_ERROR(partition.read_frame(name).and_then(
-          [&](const Bytes& frame) { return backup.write_blob(entry, name, frame); }));
+      TICKARENA_RETURN_IF_ERROR(
+          partition.read_frame(name, &arena).and_then([&](const Bytes& frame) {
+            return backup.write_blob(entry, name, frame);
+          }));
     }
+    arena.clear_packs();
     manifest.revisions[entry] = get_revision(arena);
     return backup.commit_record(entry, arena);
   }
@@ -109,9 +113,12 @@ struct LogExporter {
           "the log of partition_id={} is damaged after index={}, and had committed index={}",
           partition_id, log.get_last_index(), index));
     }
-    ReplayedPartition partition(partition_id, log, [&](const BlobKey& key) {
-      return read_source_file(source, is_from_older_release, stored, key);
-    });
+    ReplayedPartition partition(
+        partition_id, log,
+        [&](const BlobKey& key) {
+          return read_source_file(source, is_from_older_release, stored, key);
+        },
+        read_range);
     TICKARENA_RETURN_IF_ERROR(partition.replay_through(log.get_commit_index()));
     std::map<ArenaId, Tick> committed_ticks;
     for (const pb::ArenaDescription& arena : partition.list_arenas()) {
@@ -121,6 +128,9 @@ struct LogExporter {
     for (const pb::ArenaDescription& arena : partition.list_arenas()) {
       const ArenaId arena_id{arena.arena_id()};
       const Result<pb::ArenaRecord> record = make_backup_record(partition, arena_id);
+      if (!record && record.error().code == ErrorCode::kUnavailable) {
+        return tl::unexpected(record.error());
+      }
       if (!record) {
         result.losses.push_back(fmt::format("arena_id={}: {}", arena_id, record.error().message));
         continue;
@@ -139,7 +149,8 @@ struct LogExporter {
 }  // namespace
 
 Result<LogExport> export_logs(const fs::path& source, const std::string& backup_path,
-                              std::optional<PartitionId> partition_id) {
+                              std::optional<PartitionId> partition_id,
+                              const ReplayedPartition::RangeReader& read_range) {
   if (std::error_code error; !fs::is_directory(source / "log", error)) {
     return make_error(
         ErrorCode::kNotFound,
@@ -166,7 +177,8 @@ Result<LogExport> export_logs(const fs::path& source, const std::string& backup_
     return make_error(ErrorCode::kConflict, "{} holds a backup already; use an empty directory",
                       backup_path);
   }
-  LogExporter exporter{fs::canonical(source), logs->needs_migration, std::move(*backup)};
+  LogExporter exporter{fs::canonical(source), logs->needs_migration, std::move(*backup),
+                       read_range};
   // A restore must recognize an interrupted export too.
   TICKARENA_RETURN_IF_ERROR(exporter.backup.write_manifest(exporter.manifest));
   for (const auto& [id, partition] : logs->partitions) {

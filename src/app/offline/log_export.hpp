@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "app/offline/replayed_partition.hpp"
 #include "base/error.hpp"
 #include "base/ids.hpp"
 
@@ -28,8 +29,10 @@ struct LogExport {
 
 /// Writes the arenas of a stopped sequencer's logs, through their last entries, into a new backup.
 /// `source` is a data directory, or its quarantine/lost-PARTITION-N, which is also readable while
-/// the node runs. Changes no file of `source`.
+/// the node runs. Changes no file of `source`. `read_range` reads the object store, and may be
+/// empty.
 Result<LogExport> export_logs(const std::filesystem::path& source, const std::string& backup_path,
-                              std::optional<PartitionId> partition_id);
+                              std::optional<PartitionId> partition_id,
+                              const ReplayedPartition::RangeReader& read_range = {});
 
 }  // namespace tickarena

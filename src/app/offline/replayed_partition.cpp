@@ -3,15 +3,18 @@
 #include <algorithm>
 
 #include "base/compression.hpp"
+#include "base/hash.hpp"
 #include "log/consensus/state_machine.hpp"
+#include "roles/sequencer/state/arena_packs.hpp"
 
 namespace tickarena {
 
 ReplayedPartition::ReplayedPartition(PartitionId partition_id, const raft::RaftLog& log,
-                                     FileReader read_file)
+                                     FileReader read_file, RangeReader read_range)
     : partition_id_(partition_id),
       log_(log),
       read_file_(std::move(read_file)),
+      read_range_(std::move(read_range)),
       state_(partition_id, *this) {}
 
 Result<void> ReplayedPartition::replay_through(LogIndex last_index) {
@@ -67,9 +70,22 @@ Result<pb::ArenaRecord> ReplayedPartition::read_record(ArenaId arena_id) const {
   return state_.get_arenas().at(arena_id);
 }
 
-Result<Bytes> ReplayedPartition::read_frame(const std::string& name) const {
+Result<Bytes> ReplayedPartition::read_frame(const std::string& name,
+                                            const pb::ArenaRecord* record) const {
   if (const auto frame = frames_.find(name); frame != frames_.end()) {
     return frame->second;
+  }
+  if (const auto blob = locate_blob(state_.get_table(), name, record).stored_blob) {
+    if (!read_range_) {
+      return make_store_error(ErrorCode::kUnavailable,
+                              "it has the blob {}; pass a sequencer's file as --config", name);
+    }
+    Result<Bytes> frame = read_range_(blob->range);
+    if (frame && hash_bytes(*frame) != blob->digest) {
+      return make_store_error(ErrorCode::kCorruptData, "{} has wrong bytes for the blob {}",
+                              blob->range.key, name);
+    }
+    return frame;
   }
   const BlobKey key = make_blob_key(partition_id_, name);
   const Result<Bytes> file = read_file_(key);

@@ -16,9 +16,13 @@ class ReplayedPartition final : private BlobSink {
  public:
   /// Returns the whole verified file of a blob.
   using FileReader = std::function<Result<Bytes>(const BlobKey&)>;
+  /// Returns the bytes of an object's range, unverified.
+  using RangeReader = std::function<Result<Bytes>(const ObjectRange&)>;
 
-  /// `log` must outlive this object.
-  ReplayedPartition(PartitionId partition_id, const raft::RaftLog& log, FileReader read_file);
+  /// `log` must outlive this object. Without `read_range`, blobs in the object store are
+  /// unavailable.
+  ReplayedPartition(PartitionId partition_id, const raft::RaftLog& log, FileReader read_file,
+                    RangeReader read_range = {});
 
   /// Loads the snapshot unless that is done, and applies the entries through `last_index`.
   Result<void> replay_through(LogIndex last_index);
@@ -29,8 +33,9 @@ class ReplayedPartition final : private BlobSink {
   /// Returns the name of the blob that holds the arena's record, if it is archived.
   [[nodiscard]] std::optional<std::string> find_record_name(ArenaId arena_id) const;
   Result<pb::ArenaRecord> read_record(ArenaId arena_id) const;
-  /// Returns the blob `name` as a zstd frame: from the applied entries, or else from its file.
-  Result<Bytes> read_frame(const std::string& name) const;
+  /// Returns the blob `name` as a zstd frame: from the applied entries, or else from its file or
+  /// the object store. `record` is that of its arena, and needed for a blob in the store.
+  Result<Bytes> read_frame(const std::string& name, const pb::ArenaRecord* record = nullptr) const;
 
  private:
   void write(const std::string& name, Bytes content) override;
@@ -45,6 +50,7 @@ class ReplayedPartition final : private BlobSink {
   PartitionId partition_id_;
   const raft::RaftLog& log_;
   FileReader read_file_;
+  RangeReader read_range_;
   /// The blobs that the applied entries wrote.
   std::map<std::string, Bytes> frames_;
   /// Always empty.

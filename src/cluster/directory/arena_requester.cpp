@@ -1,6 +1,7 @@
 #include "cluster/directory/arena_requester.hpp"
 
 #include "base/coverage.hpp"
+#include "base/object_store.hpp"
 
 namespace tickarena {
 namespace {
@@ -123,7 +124,7 @@ Instant ArenaRequester::poll() {
           ErrorCode::kTimeout, "partition_id={} did not answer; the request may have taken effect",
           request.partition_id()));
     } else if (!pending.refusal_message.empty() &&
-               (request.has_offline_students() ||
+               (request.has_offline_students() || is_object_store_error(pending.refusal_message) ||
                 ((request.has_describe() || pending.owner_slot) &&
                  cluster_.find_leader({request.partition_id()})))) {
       pending.callback(make_error(ErrorCode::kUnavailable, "{}", pending.refusal_message));

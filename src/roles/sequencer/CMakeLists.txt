@@ -1,2 +1,2 @@
 tickarena_add_subdirectories(*)
-tickarena_add_library(sequencer tickarena::sequencer_administration)
+tickarena_add_library(sequencer tickarena::sequencer_administration tickarena::sequencer_offload)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "roles/sequencer/state/arena_packs.hpp"
 
 namespace tickarena {
 namespace {
@@ -29,15 +30,23 @@ Bytes concatenate(std::vector<Bytes> pieces) {
 }  // namespace
 
 Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_store,
-                     BlobRepairer& repairer, PartitionId partition_id)
+                     BlobRepairer& repairer, PackStore& pack_store, PartitionId partition_id)
     : node_(node),
       cluster_(cluster),
       partition_id_(partition_id),
-      blobs_(
-          std::make_shared<PartitionBlobs>(node.environment, blob_store, repairer, partition_id)),
+      blobs_(std::make_shared<PartitionBlobs>(node.environment, blob_store, repairer, pack_store,
+                                              partition_id)),
       state_(partition_id, *blobs_),
       backfill_(node, state_.get_table(), *blobs_, blob_store, repairer, partition_id),
-      deletion_poller_(node, blob_store, partition_id) {}
+      deletion_poller_(node, blob_store, partition_id) {
+  blobs_->set_locator(std::bind_front(locate_blob, std::cref(state_.get_table())));
+}
+
+Partition::~Partition() {
+  // Reads in progress keep `blobs_` alive.
+  blobs_->set_locator({});
+  blobs_->reset();
+}
 
 void Partition::apply_entry(const CommittedEntry& entry) {
   if (std::exchange(applied_term_, entry.term) != entry.term) {
@@ -59,6 +68,9 @@ void Partition::apply_entry(const CommittedEntry& entry) {
   state_.apply_entry(parsed, leader_.get());
   send_deletion_notices(entry, parsed);
   leader_->finish_entry();
+  if (offloader_ != nullptr) {
+    offloader_->finish_entry(entry.index);
+  }
 }
 
 void Partition::record_suspension_times(const pb::SequencerEntry& parsed) {
@@ -116,6 +128,9 @@ void Partition::send_deletion_notice(ArenaId arena_id, LogIndex index,
 void Partition::on_leadership_gained(Term term) {
   leader_ = std::make_unique<PartitionLeader>(node_, partition_id_, term, state_, *blobs_,
                                               suspension_times_, save_ages_);
+  if (blobs_->get_pack_store().is_configured()) {
+    offloader_ = std::make_unique<Offloader>(leader_->get_context());
+  }
   std::vector<pb::TermEnd> term_ends;
   for (const EntryDigest& digest : node_.log_host.find_term_ends(partition_id_)) {
     pb::TermEnd& term_end = term_ends.emplace_back();
@@ -129,6 +144,7 @@ void Partition::on_leadership_gained(Term term) {
 }
 
 void Partition::on_leadership_lost() {
+  offloader_.reset();
   const std::unique_ptr<PartitionLeader> leader = std::move(leader_);
   // Announced first, so that a gateway does not reopen the closed sessions on this node.
   cluster_.announce_leadership(partition_id_, leader->get_term(), false);
@@ -210,6 +226,7 @@ void Partition::handle_deletion_notice(const pb::DeletionNotice& notice) {
 
 void Partition::maintain_blobs() {
   blobs_->retry_failed_writes();
+  blobs_->probe_lost_blobs();
   backfill_.poll();
   deletion_poller_.query_next_shards();
   save_ages_.update_proposal_time();
@@ -219,6 +236,9 @@ void Partition::maintain_blobs() {
   }
   if (leader_ != nullptr) {
     leader_->run_maintenance();
+  }
+  if (offloader_ != nullptr) {
+    offloader_->run_maintenance();
   }
 }
 

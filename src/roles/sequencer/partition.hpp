@@ -8,6 +8,7 @@
 #include "log/consensus/state_machine.hpp"
 #include "roles/sequencer/administration/deletion_poller.hpp"
 #include "roles/sequencer/leadership/leader_context.hpp"
+#include "roles/sequencer/offload/offloader.hpp"
 #include "roles/sequencer/partition_backfill.hpp"
 #include "roles/sequencer/partition_leader.hpp"
 
@@ -18,8 +19,8 @@ namespace tickarena {
 class Partition final : public StateMachine {
  public:
   Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_store,
-            BlobRepairer& repairer, PartitionId partition_id);
-  ~Partition() override { blobs_->reset(); }
+            BlobRepairer& repairer, PackStore& pack_store, PartitionId partition_id);
+  ~Partition() override;
 
   [[nodiscard]] Result<void> check_entry(ByteView payload) const override {
     return check_entry_version(payload, kPartitionFormatVersion);
@@ -70,6 +71,8 @@ class Partition final : public StateMachine {
   SuspensionTimes suspension_times_;
   SaveAgeTracker save_ages_{node_, state_, partition_id_};
   std::unique_ptr<PartitionLeader> leader_;
+  /// Null unless this member leads and has an object store.
+  std::unique_ptr<Offloader> offloader_;
   PartitionBackfill backfill_;
   DeletionPoller deletion_poller_;
   Term applied_term_;

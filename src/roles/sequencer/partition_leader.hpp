@@ -43,6 +43,7 @@ class PartitionLeader final : public StateObserver {
   /// Continues archival and the upkeep of the owner directory. Call it periodically.
   void run_maintenance();
 
+  [[nodiscard]] LeaderContext& get_context() { return context_; }
   [[nodiscard]] LiveArena* find_live_arena(ArenaId arena_id);
   [[nodiscard]] ArenaService& get_arena_service() { return arena_service_; }
   [[nodiscard]] IndexBuilder& get_index_builder() { return index_builder_; }

@@ -68,7 +68,8 @@ class Sequencer::Implementation final : private StateMachineProvider,
  private:
   StateMachine& create_state_machine(PartitionId partition_id) override {
     return partitions_
-        .try_emplace(partition_id, node_, cluster_, blob_store_, blob_repairer_, partition_id)
+        .try_emplace(partition_id, node_, cluster_, blob_store_, blob_repairer_, pack_store_,
+                     partition_id)
         .first->second;
   }
 
@@ -123,6 +124,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
             make_incomplete_index_error({load.partition_id()}).value().message);
       }
       Partition& partition = partitions_.at({load.partition_id()});
+      load.set_object_store_problem(pack_store_.find_problem());
       *load.mutable_lost_blobs() =
           describe_lost_blobs(partition.get_state(), partition.get_blobs());
       if (const auto status = node_.log_host.get_status(PartitionId{load.partition_id()})) {
@@ -366,6 +368,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
   CapacityTracker capacity_{cluster_};
   BlobStore blob_store_;
   BlobRepairer blob_repairer_;
+  PackStore pack_store_{node_.environment, node_.options.offload.store};
   LogSupervisor log_supervisor_{node_.environment, cluster_, node_.log_host};
   std::map<PartitionId, Partition> partitions_;
   Instant next_maintenance_time_{};

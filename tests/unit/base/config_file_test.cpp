@@ -135,6 +135,34 @@ TEST(ConfigFile, RejectsRepeatedAddressAndMalformedUrl) {
               HasSubstr("cluster.controllers[2].peer_address"));
 }
 
+TEST(ConfigFile, TeacherQuotaIsBounded) {
+  const std::string document = std::string(kGatewayDocument) + "arenas_per_teacher = ";
+  EXPECT_EQ(parse_node_config(document + "500").value().client.arenas_per_teacher, 500);
+  EXPECT_THAT(get_error_message(document + "0"),
+              HasSubstr("client.arenas_per_teacher = 0 must be 1 to 10000"));
+}
+
+TEST(ConfigFile, ObjectStoreNeedsAnExplicitProtectedEndpoint) {
+  NodeConfig config = parse_node_config(kGatewayDocument).value();
+  config.role = NodeRole::kSequencer;
+  config.data_directory = "data";
+  config.client = {};
+  EXPECT_EQ(format_node_config(config).find("object_store"), std::string::npos);
+  const auto check_endpoint = [&](const std::string& endpoint, const std::string& bucket = "b") {
+    config.object_store = {.endpoint = endpoint, .bucket = bucket, .credentials_file = "file"};
+    return get_error_message(format_node_config(config));
+  };
+  for (const char* endpoint : {"https://s3.example", "http://127.0.0.1:9000", "http://[::1]"}) {
+    EXPECT_EQ(check_endpoint(endpoint), "accepted");
+  }
+  for (const char* endpoint : {"", "s3.example", "https://", "https://s3.example/path",
+                               "https://user:secret@s3.example", "file:///"}) {
+    EXPECT_THAT(check_endpoint(endpoint), HasSubstr("object_store.endpoint must have the form"));
+  }
+  EXPECT_THAT(check_endpoint("http://s3.example"), HasSubstr("is not encrypted"));
+  EXPECT_THAT(check_endpoint("https://s3.example", "a/b"), HasSubstr("object_store.bucket"));
+}
+
 TEST(Address, RecognizesLoopback) {
   for (const char* address : {"127.0.0.1:1", "127.9.9.9:1", "localhost:1", "[::1]:1"}) {
     EXPECT_TRUE(parse_host_and_port(address).value().is_loopback()) << address;

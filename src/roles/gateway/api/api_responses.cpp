@@ -124,6 +124,7 @@ Json format_partition(const ClusterClient& cluster, PartitionId partition_id,
           {"live_arena_count", load.live_arena_count()},
           {"under_replicated_arena_count", load.under_replicated_arena_count()},
           {"lost_blobs", format_array(load.lost_blobs(), format_lost_blob)},
+          {"object_store_problem", load.object_store_problem()},
           {"commands_per_s", load.commands_per_s()}};
 }
 

@@ -35,12 +35,12 @@ bool ArenaArchiver::use_arena(ArenaId arena_id) {
   return true;
 }
 
-bool ArenaArchiver::defer_request(ArenaId arena_id, Task request) {
+bool ArenaArchiver::defer_request(ArenaId arena_id, Task request, FailureHandler on_failed) {
   if (deferred_request_count_ >= kDeferredRequestCountMax) {
     return false;
   }
   ++deferred_request_count_;
-  deferred_requests_[arena_id].push_back(std::move(request));
+  deferred_requests_[arena_id].push_back({std::move(request), std::move(on_failed)});
   load_arena(arena_id);
   return true;
 }
@@ -63,11 +63,29 @@ void ArenaArchiver::load_arena(ArenaId arena_id) {
         if (arena) {
           record_coverage("sequencer.arena_loaded");
           *context_.add_record(arena_id).mutable_loaded_record() = std::move(*arena);
-        } else {
+          return;
+        }
+        moving_arena_ids_.erase(arena_id);
+        if (!is_object_store_error(arena.error().message)) {
           spdlog::warn("arena {}: cannot load its record: {}", arena_id, arena.error().message);
-          moving_arena_ids_.erase(arena_id);
+        } else if (arena.error().code == ErrorCode::kUnavailable) {
+          fail_deferred_requests(arena_id, arena.error());
         }
       });
+}
+
+void ArenaArchiver::fail_deferred_requests(ArenaId arena_id, const Error& error) {
+  if (const auto entry = deferred_requests_.find(arena_id); entry != deferred_requests_.end()) {
+    deferred_request_count_ -= std::erase_if(entry->second, [&](const DeferredRequest& request) {
+      if (request.on_failed) {
+        request.on_failed(error);
+      }
+      return request.on_failed != nullptr;
+    });
+    if (entry->second.empty()) {
+      deferred_requests_.erase(entry);
+    }
+  }
 }
 
 void ArenaArchiver::finish_change(ArenaId arena_id) {
@@ -80,10 +98,10 @@ void ArenaArchiver::finish_change(ArenaId arena_id) {
     load_arena(arena_id);
     return;
   }
-  const std::vector<Task> requests = std::move(deferred_requests_.extract(arena_id).mapped());
+  const auto requests = std::move(deferred_requests_.extract(arena_id).mapped());
   deferred_request_count_ -= requests.size();
-  for (const Task& request : requests) {
-    request();
+  for (const DeferredRequest& request : requests) {
+    request.run();
   }
 }
 

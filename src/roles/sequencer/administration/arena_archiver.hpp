@@ -14,14 +14,16 @@ namespace tickarena {
 /// to load those that a request needs, and applies the retention settings.
 class ArenaArchiver {
  public:
+  using FailureHandler = std::function<void(const Error&)>;
+
   ArenaArchiver(LeaderContext& context, const LiveArenas& live_arenas);
 
   /// Marks the arena as used. Returns false if a request for it must be deferred, because it is
   /// archived or about to be.
   [[nodiscard]] bool use_arena(ArenaId arena_id);
   /// Runs `request` once use_arena() would return true. Returns false, and drops `request`, if too
-  /// many are waiting.
-  [[nodiscard]] bool defer_request(ArenaId arena_id, Task request);
+  /// many are waiting. If the object store fails, a non-empty `on_failed` runs instead.
+  [[nodiscard]] bool defer_request(ArenaId arena_id, Task request, FailureHandler on_failed = {});
   /// Follows an applied archival or load, whether or not it had an effect.
   void finish_change(ArenaId arena_id);
 
@@ -33,9 +35,15 @@ class ArenaArchiver {
   [[nodiscard]] int64_t get_unix_s_max() const;
 
  private:
+  struct DeferredRequest {
+    Task run;
+    FailureHandler on_failed;
+  };
+
   /// Returns true if the arena is archived and its record is not lost.
   [[nodiscard]] bool can_load(ArenaId arena_id) const;
   void load_arena(ArenaId arena_id);
+  void fail_deferred_requests(ArenaId arena_id, const Error& error);
   void sweep_resident_arena(const pb::ArenaRecord& arena, Instant now);
   void sweep_archived_arenas();
   [[nodiscard]] bool is_expired(const pb::ArenaRecord& arena) const;
@@ -53,7 +61,7 @@ class ArenaArchiver {
   std::map<ArenaId, Instant> use_times_;
   /// The arenas whose archival or load is in progress.
   std::set<ArenaId> moving_arena_ids_;
-  std::map<ArenaId, std::vector<Task>> deferred_requests_;
+  std::map<ArenaId, std::vector<DeferredRequest>> deferred_requests_;
   size_t deferred_request_count_ = 0;
   /// Of the partition's voters, at the start of the sweep.
   int64_t majority_unix_s_ = 0;

@@ -235,9 +235,9 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
   if (const ArenaId arena_id = get_arena_id(request); !request.has_deletion() &&
                                                       !request.inspect().is_for_deletion() &&
                                                       !archiver_.use_arena(arena_id)) {
-    if (!archiver_.defer_request(arena_id, [this, request, responder]() mutable {
-          handle_request(request, responder);
-        })) {
+    if (!archiver_.defer_request(
+            arena_id, [this, request, responder]() mutable { handle_request(request, responder); },
+            [responder](const Error& error) { responder.send(tl::unexpected(error)); })) {
       responder.send(make_error(ErrorCode::kOverloaded, "partition_id={} is loading other arenas",
                                 context_.partition_id));
     }

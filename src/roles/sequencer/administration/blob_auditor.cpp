@@ -2,6 +2,7 @@
 
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
+#include "history/records/stored_blobs.hpp"
 
 namespace tickarena {
 namespace {
@@ -129,7 +130,11 @@ bool BlobAuditor::check_arena(ArenaId arena_id) {
   if (!archived) {
     const auto arena = state_.get_arenas().find(arena_id);
     compare_blobs(arena_id, arena == state_.get_arenas().end() ? std::vector<std::string>()
-                                                               : list_arena_blobs(arena->second));
+                                                               : list_local_blobs(arena->second));
+    return false;
+  }
+  if (archived->has_stored_record()) {
+    compare_blobs(arena_id, {});
     return false;
   }
   uint64_t digest = 0;
@@ -161,7 +166,7 @@ bool BlobAuditor::check_arena(ArenaId arena_id) {
 void BlobAuditor::check_record(ArenaId arena_id, const std::string& record_name,
                                const Result<pb::ArenaRecord>& arena) {
   if (arena) {
-    std::vector<std::string> names = list_arena_blobs(*arena);
+    std::vector<std::string> names = list_local_blobs(*arena);
     names.push_back(record_name);
     compare_blobs(arena_id, names);
   } else {

@@ -106,7 +106,9 @@ void ArenaService::read_stored_data(const pb::ReadStoredDataRequest& request,
   const ArenaTable& table = context_.state.get_table();
   pb::ArenaRecord trailer;
   *trailer.mutable_lineage_position() = table.get_lineage().get_position();
-  const auto serialize_record = [trailer](const pb::ArenaRecord& record) {
+  const auto serialize_record = [trailer](pb::ArenaRecord record) {
+    // A backup has every blob itself.
+    record.clear_packs();
     return serialize_arena_record(record) + trailer.SerializeAsString();
   };
   if (request.log_generation() != raft::get_generation(context_.term)) {
@@ -122,8 +124,9 @@ void ArenaService::read_stored_data(const pb::ReadStoredDataRequest& request,
     context_.blobs.read_frame(request.name(), [responder](Result<Bytes> frame) {
       // kUnavailable would make the gateway repeat the request for a replaced checkpoint.
       send_data(responder, std::move(frame).map_error([](const Error& error) {
-        return error.code == ErrorCode::kCorruptData ? error
-                                                     : Error{ErrorCode::kNotFound, error.message};
+        return error.code == ErrorCode::kCorruptData || is_object_store_error(error.message)
+                   ? error
+                   : Error{ErrorCode::kNotFound, error.message};
       }));
     });
   } else if (arena != nullptr) {

@@ -4,6 +4,7 @@
 
 #include "base/time.hpp"
 #include "history/records/segment_limits.hpp"
+#include "roles/sequencer/leadership/offload_options.hpp"
 
 namespace tickarena {
 
@@ -29,6 +30,7 @@ struct SequencerOptions {
   uint64_t history_retention_ticks = 0;
   /// See ArenaIdAllocator. Without gaps, a new partition's serial numbers count from 1.
   bool has_arena_id_gaps = true;
+  OffloadOptions offload;
 };
 
 }  // namespace tickarena

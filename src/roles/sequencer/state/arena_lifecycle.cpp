@@ -8,6 +8,8 @@
 #include "base/hash.hpp"
 #include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
+#include "history/records/stored_blobs.hpp"
+#include "roles/sequencer/state/arena_packs.hpp"
 
 namespace tickarena {
 namespace {
@@ -64,6 +66,7 @@ void prepare_restored_record(pb::ArenaRecord& arena) {
   arena.set_is_awake(false);
   arena.clear_replicas();
   arena.clear_fences();
+  arena.clear_packs();
   arena.set_missing_blob_count(0);
   arena.set_missing_blob_count(list_arena_blobs(arena).size());
 }
@@ -210,10 +213,13 @@ void ArenaLifecycle::delete_arena(pb::ArenaRecord& arena, bool retains_blob_dige
   for (const std::string& name : list_arena_blobs(arena)) {
     blobs_.remove(name);
   }
+  release_all_packs(table_.get_pack_registry(), arena);
   table_.erase_arena(arena);
 }
 
 void ArenaLifecycle::delete_archived_arena(ArenaId arena_id) {
+  release_archived_packs(table_.get_pack_registry(),
+                         table_.get_catalog().find_arena(arena_id).value(), /*is_loaded=*/false);
   table_.get_catalog().erase_arena(arena_id);
   blobs_.remove_arena(arena_id);
 }
@@ -248,13 +254,14 @@ void ArenaLifecycle::archive_arena(ArenaId arena_id, const pb::ArenaArchival& ar
   arena->set_archival_count(arena->archival_count() + 1);
   const std::string record_name = get_record_name(arena_id, arena->archival_count());
   uint64_t digest = hash_bytes(record_name);
-  for (const std::string& name : list_arena_blobs(*arena)) {
+  for (const std::string& name : list_local_blobs(*arena)) {
     digest += hash_bytes(name);
   }
   pb::ArchivedArena archived;
   *archived.mutable_description() = summarize_arena(*arena);
   archived.set_archival_count(arena->archival_count());
   archived.set_blob_name_digest(digest);
+  add_pack_ids(arena->packs(), archived);
   archived.set_used_at_unix_s(arena->used_at_unix_s());
   if (!is_version_1) {
     archived.set_next_trim_tick(find_next_trim_tick(*arena).value);
@@ -269,6 +276,7 @@ void ArenaLifecycle::load_arena(pb::ArenaRecord& arena) {
   const ArenaId arena_id{arena.arena_id()};
   const std::optional<pb::ArchivedArena> archived = table_.get_catalog().find_arena(arena_id);
   if (archived && archived->archival_count() == arena.archival_count()) {
+    release_archived_packs(table_.get_pack_registry(), *archived, /*is_loaded=*/true);
     table_.get_catalog().erase_arena(arena_id);
     blobs_.remove(get_record_name(arena_id, arena.archival_count()));
     table_.insert_arena(std::move(arena));
@@ -341,7 +349,7 @@ Result<pb::Experiment> ArenaLifecycle::apply_experiment_change(pb::ArenaRecord& 
   return experiment;
 }
 
-void ArenaLifecycle::remove_unused_blobs(const pb::ArenaRecord& arena,
+void ArenaLifecycle::remove_unused_blobs(pb::ArenaRecord& arena,
                                          const std::vector<std::string>& previous_names) {
   std::vector<std::string> names = list_arena_blobs(arena);
   std::ranges::sort(names);
@@ -350,6 +358,7 @@ void ArenaLifecycle::remove_unused_blobs(const pb::ArenaRecord& arena,
       blobs_.remove(name);
     }
   }
+  release_unused_packs(table_.get_pack_registry(), arena);
 }
 
 }  // namespace tickarena

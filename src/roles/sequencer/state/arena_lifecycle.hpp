@@ -34,8 +34,7 @@ class ArenaLifecycle {
   pb::ArenaDescription describe_created_arena(ArenaId arena_id, pb::ControlRecord& record) const;
   pb::ArenaDescription restore_arena(pb::ArenaRecord& arena);
   /// Removes those of `previous_names` that `arena` no longer refers to.
-  void remove_unused_blobs(const pb::ArenaRecord& arena,
-                           const std::vector<std::string>& previous_names);
+  void remove_unused_blobs(pb::ArenaRecord& arena, const std::vector<std::string>& previous_names);
 
   ArenaTable& table_;
   BlobSink& blobs_;

@@ -52,6 +52,7 @@ pb::ArenaRecord* ArenaTable::find_arena_to_change(ArenaId arena_id) {
 void ArenaTable::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
   if (lineage_.add_entry(index, entry.leadership_id())) {
     id_allocator_.begin_leadership(entry.gap_seed());
+    pack_registry_.release_intents();
     if (entry.format_version() >= 3) {
       recent_creations_ = {};
     }
@@ -133,6 +134,9 @@ void ArenaTable::begin_snapshot() {
   recent_creations_.save_state(header);
   directory_.save_state(header);
   deleted_restores_.save_state(header);
+  if (!pack_registry_.get_origins().empty()) {
+    pack_registry_.save_state(*header.mutable_pack_registry());
+  }
   header.set_restore_generation(restore_generation_.value);
   header.set_log_generation(log_generation_.value);
   std::vector<std::shared_ptr<const Bytes>> pages = catalog_.share_pages();
@@ -176,6 +180,7 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
   lineage_.load_state(parsed);
   recent_creations_.load_state(parsed);
   deleted_restores_.load_state(parsed);
+  pack_registry_.load_state(parsed.pack_registry());
   restore_generation_ = {parsed.restore_generation()};
   log_generation_ = {parsed.log_generation()};
   snapshot_writer_.reset();

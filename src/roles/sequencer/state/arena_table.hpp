@@ -15,6 +15,7 @@
 #include "roles/sequencer/state/deleted_restores.hpp"
 #include "roles/sequencer/state/directory_state.hpp"
 #include "roles/sequencer/state/log_lineage.hpp"
+#include "roles/sequencer/state/pack_registry.hpp"
 #include "roles/sequencer/state/recent_creations.hpp"
 #include "roles/sequencer/storage/entry_prefetcher.hpp"
 #include "roles/sequencer/storage/snapshot_writer.hpp"
@@ -48,9 +49,11 @@ class ArenaTable {
   [[nodiscard]] const ArenaRecordIndex& get_record_index() const { return record_index_; }
   [[nodiscard]] const ArenaCatalog& get_catalog() const { return catalog_; }
   [[nodiscard]] const DirectoryState& get_directory() const { return directory_; }
+  [[nodiscard]] const PackRegistry& get_pack_registry() const { return pack_registry_; }
 
   [[nodiscard]] ArenaCatalog& get_catalog() { return catalog_; }
   [[nodiscard]] DirectoryState& get_directory() { return directory_; }
+  [[nodiscard]] PackRegistry& get_pack_registry() { return pack_registry_; }
   Result<pb::DirectoryChangeResult> change_directory(const pb::DirectoryChange& change) {
     return directory_.apply_change(change, id_allocator_);
   }
@@ -113,6 +116,7 @@ class ArenaTable {
   LogLineage lineage_;
   RecentCreations recent_creations_;
   DeletedRestores deleted_restores_;
+  PackRegistry pack_registry_;
   LogGeneration log_generation_;
   /// 0 until a restore.
   LogGeneration restore_generation_;

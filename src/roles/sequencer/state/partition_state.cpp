@@ -10,6 +10,8 @@
 #include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
 #include "history/records/session_records.hpp"
+#include "history/records/stored_blobs.hpp"
+#include "roles/sequencer/state/arena_packs.hpp"
 
 namespace tickarena {
 namespace {
@@ -217,6 +219,9 @@ bool PartitionState::apply_lifecycle_record(pb::ControlRecord& record, StateObse
     description = lifecycle_.add_uploaded_blob(*record.mutable_uploaded_blob());
   } else if (record.has_reserved_serial_number()) {
     table_.reserve_serial_numbers(record.reserved_serial_number());
+  } else if (record.has_pack_change()) {
+    apply_pack_change(table_, blobs_, arena_id, *record.mutable_pack_change());
+    return true;
   } else if (record.has_archival()) {
     lifecycle_.archive_arena(arena_id, record.archival());
   } else if (record.has_loaded_record()) {
@@ -271,6 +276,11 @@ void PartitionState::add_checkpoint(pb::ArenaRecord& arena,
                                     const pb::CheckpointRecord& checkpoint) {
   const ArenaId arena_id{arena.arena_id()};
   TICKARENA_ASSERT(Tick{checkpoint.tick()} > get_checkpoint_tick(arena));
+  const bool may_replace_stored_blob =
+      std::ranges::any_of(arena.checkpoints(), [&](const auto& recent) {
+        return find_pack_entry(arena, make_blob_id(BlobKind::kCheckpoint, recent.tick()))
+            .has_value();
+      });
   if (arena.checkpoints_size() == kCheckpointCountMax) {
     if ((arena.checkpoint_count() + 1 - kCheckpointCountMax) % kKeptCheckpointInterval == 0) {
       *arena.add_kept_checkpoints() = arena.checkpoints(0);
@@ -282,6 +292,9 @@ void PartitionState::add_checkpoint(pb::ArenaRecord& arena,
   *arena.add_checkpoints() = checkpoint;
   arena.set_checkpoint_count(arena.checkpoint_count() + 1);
   blobs_.require(get_checkpoint_name(arena_id, {checkpoint.tick()}));
+  if (may_replace_stored_blob) {
+    release_unused_packs(table_.get_pack_registry(), arena);
+  }
 }
 
 void PartitionState::stop_arena(pb::ArenaRecord& arena) {

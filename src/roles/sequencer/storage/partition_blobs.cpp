@@ -16,8 +16,12 @@ constexpr int kRetryCountMax = 16;
 }  // namespace
 
 PartitionBlobs::PartitionBlobs(Environment& environment, BlobStore& store, BlobRepairer& repairer,
-                               PartitionId partition_id)
-    : environment_(environment), store_(store), repairer_(repairer), partition_id_(partition_id) {}
+                               PackStore& pack_store, PartitionId partition_id)
+    : environment_(environment),
+      store_(store),
+      repairer_(repairer),
+      pack_store_(pack_store),
+      partition_id_(partition_id) {}
 
 BlobKey PartitionBlobs::get_key(const std::string& name) const {
   return {partition_id_, get_shard(get_blob_arena_id(name)), name};
@@ -36,6 +40,7 @@ void PartitionBlobs::write_frame(const std::string& name, Bytes frame) {
 
 void PartitionBlobs::start_write(const std::string& name, Write& write) {
   removals_.erase(name);
+  lost_stored_blobs_.erase(name);
   repairer_.cancel_repair(get_key(name));
   write.has_failed = false;
   auto file = std::make_shared<Bytes>();
@@ -119,8 +124,8 @@ void PartitionBlobs::read(const std::string& name, Consumer consume, Callback on
     return;
   }
   ++active_read_count_;
-  repairer_.read_blob(get_key(name), [self = shared_from_this(), consume = std::move(consume),
-                                      on_finished = std::move(on_finished)](Result<Bytes> frame) {
+  read_durable_frame(name, [self = shared_from_this(), consume = std::move(consume),
+                            on_finished = std::move(on_finished)](Result<Bytes> frame) {
     --self->active_read_count_;
     self->run_read_task([frame = std::move(frame),
                          consume] { return frame.and_then(decompress_blob).and_then(consume); },
@@ -128,11 +133,10 @@ void PartitionBlobs::read(const std::string& name, Consumer consume, Callback on
   });
 }
 
-void PartitionBlobs::read_frame(const std::string& name,
-                                std::function<void(Result<Bytes>)> on_read) {
+void PartitionBlobs::read_frame(const std::string& name, FrameCallback on_read) {
   const auto position = writes_.find(name);
   if (position == writes_.end()) {
-    repairer_.read_blob(get_key(name), std::move(on_read));
+    read_durable_frame(name, std::move(on_read));
     return;
   }
   const auto frame = std::make_shared<Bytes>();
@@ -185,6 +189,7 @@ void PartitionBlobs::require(const std::string& name) {
 
 void PartitionBlobs::remove(const std::string& name) {
   unlogged_checkpoints_.erase(name);
+  lost_stored_blobs_.erase(name);
   failed_names_.erase(name);
   repairer_.cancel_repair(get_key(name));
   if (is_recomputable_blob(name)) {
@@ -208,6 +213,8 @@ void PartitionBlobs::remove_orphan(const std::string& name) {
 void PartitionBlobs::remove_arena(ArenaId arena_id) {
   removed_arenas_[arena_id] = applied_index_;
   const std::string prefix = fmt::format("{}.", arena_id);
+  std::erase_if(lost_stored_blobs_,
+                [&](const auto& blob) { return blob.first.starts_with(prefix); });
   for (auto write = writes_.lower_bound(prefix);
        write != writes_.end() && write->first.starts_with(prefix);) {
     remove(std::string((write++)->first));
@@ -248,6 +255,7 @@ void PartitionBlobs::remove_arena_files(ArenaId arena_id) {
 
 void PartitionBlobs::reset() {
   failed_names_.clear();
+  lost_stored_blobs_.clear();
   removals_.clear();
   removed_arenas_.clear();
   writes_.clear();

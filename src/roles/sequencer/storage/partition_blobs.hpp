@@ -13,6 +13,7 @@
 #include "history/records/blob_names.hpp"
 #include "log/backfill/blob_repairer.hpp"
 #include "proto/partition.pb.h"
+#include "roles/sequencer/storage/blob_locator.hpp"
 #include "roles/sequencer/storage/blob_sink.hpp"
 
 namespace tickarena {
@@ -21,16 +22,22 @@ namespace tickarena {
 ///
 /// Every member derives all blobs but checkpoints from the log itself. They stay readable in memory
 /// from write() until they are durable, and a snapshot waits for that, because it lets the log go.
-/// A deleted one stays on disk until a restart would apply its deletion again.
+/// A deleted one stays on disk until a restart would apply its deletion again. Reads also find
+/// the blobs that have moved to the object store.
 /// Owned through shared_ptr, which operations in progress hold.
 class PartitionBlobs final : public BlobSink, public std::enable_shared_from_this<PartitionBlobs> {
  public:
   using Callback = std::function<void(Result<void>)>;
+  using FrameCallback = std::function<void(Result<Bytes>)>;
   /// Runs on a background thread.
   using Consumer = std::function<Result<void>(ByteView content)>;
 
   PartitionBlobs(Environment& environment, BlobStore& store, BlobRepairer& repairer,
-                 PartitionId partition_id);
+                 PackStore& pack_store, PartitionId partition_id);
+
+  /// Without a locator, every blob is on the members' disks.
+  void set_locator(BlobLocator locator) { locator_ = std::move(locator); }
+  [[nodiscard]] PackStore& get_pack_store() { return pack_store_; }
 
   void write(const std::string& name, Bytes content) override;
   void write_frame(const std::string& name, Bytes frame) override;
@@ -39,10 +46,12 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
   void wait_until_durable(Callback callback);
   /// Repeats some of the writes that failed. Call it periodically.
   void retry_failed_writes();
+  /// Checks whether a blob that the object store has lost is back. Call it periodically.
+  void probe_lost_blobs();
   /// Passes the content given to write() to `consume`, then its result to `on_finished`.
   void read(const std::string& name, Consumer consume, Callback on_finished);
   /// Produces a blob as it is stored.
-  void read_frame(const std::string& name, std::function<void(Result<Bytes>)> on_read);
+  void read_frame(const std::string& name, FrameCallback on_read);
   void read_record(ArenaId arena_id, uint64_t archival_count,
                    std::function<void(Result<pb::ArenaRecord>)> on_read);
   /// Runs `work` in the background, as one active read, then passes its result to `on_finished`.
@@ -67,9 +76,7 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
   /// Abandons unfinished writes and removals.
   void reset();
 
-  [[nodiscard]] const std::set<std::string>& get_lost_names() const override {
-    return repairer_.get_lost_names(partition_id_);
-  }
+  [[nodiscard]] const std::set<std::string>& get_lost_names() const override;
   [[nodiscard]] bool has_pending_removals() const {
     return !removals_.empty() || !removed_arenas_.empty();
   }
@@ -90,6 +97,12 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
   };
 
   [[nodiscard]] BlobKey get_key(const std::string& name) const;
+  [[nodiscard]] BlobLocation locate_blob(const std::string& name,
+                                         const pb::ArenaRecord* archived_record = nullptr) const;
+  /// Reads a blob that is not being written. Starts over if the blob moves meanwhile.
+  void read_durable_frame(const std::string& name, FrameCallback on_read);
+  void record_store_result(const std::string& name, const StoredBlob& stored_blob,
+                           const Result<Bytes>& frame);
   void remove_arena_files(ArenaId arena_id);
   void start_write(const std::string& name, Write& write);
   void finish_write(const std::string& name, uint64_t number, const Result<void>& result);
@@ -99,7 +112,15 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
   Environment& environment_;
   BlobStore& store_;
   BlobRepairer& repairer_;
+  PackStore& pack_store_;
   PartitionId partition_id_;
+  BlobLocator locator_;
+  /// Those that this member read in vain. The probes continue after `probed_name_`.
+  std::map<std::string, StoredBlob> lost_stored_blobs_;
+  std::string probed_name_;
+  Instant next_probe_time_{};
+  /// The result of get_lost_names() while `lost_stored_blobs_` is not empty.
+  mutable std::set<std::string> all_lost_names_;
   /// Limited by the WAL, which cannot be truncated while this is not empty.
   std::map<std::string, Write> writes_;
   std::set<std::string> failed_names_;

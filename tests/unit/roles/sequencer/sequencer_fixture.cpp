@@ -77,6 +77,8 @@ void SequencerFixture::start_node(NodeId node_id) {
     machine.emplace<Controller>(environment, network, cluster, log_host,
                                 ControllerOptions{.partitions_per_sequencer = 1});
     options.has_arena_id_gaps = has_arena_id_gaps;
+    options.offload.store =
+        bucket && uses_bucket ? &machine.adopt(bucket->create_client(environment)) : nullptr;
     machine.emplace<Sequencer>(environment, network, cluster, log_host, options);
   } else if (description.role() == pb::NODE_ROLE_SIMULATOR) {
     simulators[node_id] = &machine.emplace<FakeSimulator>(network);

@@ -11,6 +11,7 @@
 #include "fake_simulator.hpp"
 #include "log/consensus/log_host.hpp"
 #include "roles/sequencer/leadership/sequencer_options.hpp"
+#include "support/simulated_bucket.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {
@@ -83,6 +84,9 @@ class SequencerFixture : public testing::Test {
   size_t count_files(NodeId node_id, const std::string& path_part);
 
   Simulation simulation;
+  /// The object store of the sequencers that start while it has a value and `uses_bucket` is set.
+  std::optional<SimulatedBucket> bucket;
+  bool uses_bucket = true;
   SequencerOptions options;
   /// Replaces the field of `options`, so that tests can name arenas and files.
   bool has_arena_id_gaps = false;

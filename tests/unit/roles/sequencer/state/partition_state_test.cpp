@@ -86,7 +86,7 @@ class PartitionStateTest : public testing::Test {
   std::shared_ptr<PartitionBlobs> blobs = std::make_shared<PartitionBlobs>(
       environment, store,
       machine.emplace<BlobRepairer>(environment, network, store, is_recomputable_blob),
-      kPartitionId);
+      machine.emplace<PackStore>(environment, nullptr), kPartitionId);
   PartitionState state{kPartitionId, *blobs};
   Random random{1};
   uint32_t last_epoch = 0;

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+#include <vector>
+
+#include "base/environment.hpp"
+#include "base/object_store.hpp"
+
+namespace tickarena {
+
+/// A blob's frame within a pack.
+struct StoredBlob {
+  ObjectRange range;
+  uint64_t digest = 0;
+
+  auto operator<=>(const StoredBlob&) const = default;
+};
+
+/// A sequencer's access to the object store: it verifies all bytes, caches the recently read blobs
+/// and remembers what fails. Callbacks never run inline.
+class PackStore {
+ public:
+  /// `store` is null if the configuration has none.
+  PackStore(Environment& environment, ObjectStore* store)
+      : environment_(environment), store_(store) {}
+
+  [[nodiscard]] bool is_configured() const { return store_ != nullptr; }
+
+  /// Fails with kCorruptData if the object is absent or keeps returning the same wrong bytes, and
+  /// otherwise with kUnavailable.
+  void read_blob(const StoredBlob& blob, ObjectStore::ReadCallback on_read);
+  /// Succeeds once the store has returned content with `digest` for `key`. Needs is_configured().
+  void upload_pack(const std::string& key, const std::shared_ptr<const Bytes>& content,
+                   uint64_t digest, ObjectStore::Callback on_finished);
+  /// Needs is_configured().
+  void delete_pack(const std::string& key, ObjectStore::Callback on_finished);
+
+  /// Returns a recent error that no success of the same operation has followed, or an empty string.
+  [[nodiscard]] std::string find_problem() const;
+
+ private:
+  enum Operation : uint8_t { kRead, kUpload, kDeletion, kOperationCount };
+
+  struct Failure {
+    std::string message;
+    Instant time;
+  };
+  struct Read {
+    std::vector<ObjectStore::ReadCallback> callbacks;
+    /// Of the wrong bytes of the earlier attempts.
+    std::vector<uint64_t> wrong_digests;
+  };
+  using DigestCallback = std::function<void(Result<Bytes> content, uint64_t digest)>;
+  using CacheEntries = std::list<std::pair<StoredBlob, Bytes>>;
+
+  /// Computes the digest on a background thread.
+  void read_with_digest(const ObjectRange& range, bool is_urgent, DigestCallback on_read);
+  void attempt_read(const StoredBlob& blob);
+  void finish_read(const StoredBlob& blob, Result<Bytes> frame);
+  void record_result(Operation operation, const Result<void>& result);
+
+  Environment& environment_;
+  ObjectStore* store_;
+  std::map<StoredBlob, Read> reads_;
+  /// The most recently read one first.
+  CacheEntries cache_entries_;
+  std::map<StoredBlob, CacheEntries::iterator> cache_index_;
+  size_t cache_bytes_ = 0;
+  std::array<Failure, kOperationCount> failures_;
+  Instant next_log_time_{};
+};
+
+}  // namespace tickarena

@@ -1,0 +1,1 @@
+tickarena_add_library(s3 tickarena::runtime CURL::libcurl)

@@ -1,0 +1,227 @@
+#include "runtime/s3/s3_client.hpp"
+
+#include <curl/curl.h>
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/assert.hpp"
+#include "base/text_file.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr long kConnectTimeoutMs = 3000;
+/// A request fails after this long, plus the time of its bytes at kTransferBytesPerMsMin.
+constexpr long kRequestTimeoutMs = 4000;
+constexpr size_t kTransferBytesPerMsMin = 256;
+constexpr size_t kErrorBodyBytesMax = 16 << 10;
+constexpr size_t kErrorCodeBytesMax = 64;
+constexpr size_t kCredentialBytesMax = 1024;
+constexpr size_t kCaFileBytesMax = size_t{4} << 20;
+constexpr long kPartialContentStatus = 206;
+constexpr long kNotFoundStatus = 404;
+constexpr long kUnsatisfiableRangeStatus = 416;
+
+/// Returns "ACCESS_KEY_ID:SECRET_ACCESS_KEY".
+Result<std::string> read_credentials(const std::string& path) {
+  Result<std::string> text = read_text_file(path, kCredentialBytesMax);
+  if (!text) {
+    return make_error(ErrorCode::kUnavailable, "object_store.credentials_file: {}",
+                      text.error().message);
+  }
+  text->erase(text->find_last_not_of("\r\n") + 1);
+  const size_t colon_index = text->find(':');
+  if (colon_index == 0 || colon_index == std::string::npos || colon_index + 1 == text->size() ||
+      std::ranges::any_of(*text, [](char byte) { return byte <= ' ' || byte > '~'; })) {
+    return make_error(ErrorCode::kUnavailable,
+                      "object_store.credentials_file = \"{}\" must have one line of the form "
+                      "ACCESS_KEY_ID:SECRET_ACCESS_KEY",
+                      path);
+  }
+  return text;
+}
+
+std::string compute_sha256_text(ByteView content) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(content.data()), content.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+/// Returns only the error code, because the rest of `body` can contain the access key id.
+std::string parse_error_code(std::string_view body) {
+  constexpr std::string_view kTag = "<Code>";
+  const size_t tag_index = body.find(kTag);
+  if (tag_index == std::string_view::npos) {
+    return {};
+  }
+  body = body.substr(tag_index + kTag.size(), kErrorCodeBytesMax);
+  return {body.begin(),
+          std::ranges::find_if(body, [](unsigned char byte) { return std::isalnum(byte) == 0; })};
+}
+
+}  // namespace
+
+struct S3Client::Request {
+  std::string_view method;
+  std::string key;
+  ByteView content;
+  /// A `size` of 0 requests no range.
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+struct S3Client::Response {
+  long status = 0;
+  Bytes body;
+  size_t body_bytes_max = 0;
+};
+
+Result<std::unique_ptr<S3Client>> S3Client::create(const ObjectStoreConfig& config) {
+  TICKARENA_RETURN_IF_ERROR(read_credentials(config.credentials_file).map_error([](Error error) {
+    return Error{ErrorCode::kInvalidArgument, std::move(error.message)};
+  }));
+  if (!config.ca_file.empty()) {
+    if (const auto text = read_text_file(config.ca_file, kCaFileBytesMax); !text) {
+      return make_error(text.error().code, "object_store.ca_file: {}", text.error().message);
+    }
+  }
+  if (const CURLcode code = curl_global_init(CURL_GLOBAL_DEFAULT); code != CURLE_OK) {
+    return make_error(ErrorCode::kIoError, "cannot initialize libcurl: {}",
+                      curl_easy_strerror(code));
+  }
+  return std::unique_ptr<S3Client>(new S3Client(config));
+}
+
+S3Client::~S3Client() {
+  std::ranges::for_each(idle_handles_, curl_easy_cleanup);
+  curl_global_cleanup();
+}
+
+Result<void> S3Client::put_object(const std::string& key, ByteView content) {
+  return send_request({"PUT", key, content}).map([](const Response& /*response*/) {});
+}
+
+Result<Bytes> S3Client::read_range(const ObjectRange& range) {
+  Result<Response> response =
+      send_request({"GET", range.key, {}, range.offset, range.size}, kUnsatisfiableRangeStatus);
+  TICKARENA_RETURN_IF_ERROR(response);
+  if (response->status == kUnsatisfiableRangeStatus) {
+    return Bytes();
+  }
+  if (response->status != kPartialContentStatus && range.offset != 0) {
+    return make_store_error(ErrorCode::kUnavailable, "GET {} ignored the Range header", range.key);
+  }
+  response->body.resize(std::min<size_t>(response->body.size(), range.size));
+  return std::move(response->body);
+}
+
+Result<void> S3Client::delete_object(const std::string& key) {
+  const Result<Response> response = send_request({"DELETE", key});
+  return response || response.error().code == ErrorCode::kNotFound
+             ? Result<void>()
+             : tl::unexpected(response.error());
+}
+
+Result<S3Client::Response> S3Client::send_request(const Request& request, long accepted_status) {
+  CURL* handle = nullptr;
+  if (const std::lock_guard lock(mutex_); !idle_handles_.empty()) {
+    handle = idle_handles_.back();
+    idle_handles_.pop_back();
+  }
+  handle = handle != nullptr ? handle : curl_easy_init();
+  TICKARENA_ASSERT(handle != nullptr);
+  Result<Response> response = run_transfer(handle, request);
+  curl_easy_reset(handle);
+  {
+    const std::lock_guard lock(mutex_);
+    idle_handles_.push_back(handle);
+  }
+  const auto make_request_error = [&](ErrorCode code, const std::string& cause) {
+    return make_store_error(code, "{} {}/{}/{}: {}", request.method, config_.endpoint,
+                            config_.bucket, request.key, cause);
+  };
+  if (!response) {
+    return make_request_error(ErrorCode::kUnavailable, response.error().message);
+  }
+  if (response->status / 100 == 2 || response->status == accepted_status) {
+    return response;
+  }
+  // A missing bucket, or a proxy's 404, says nothing about the object.
+  const std::string error_code = parse_error_code(response->body);
+  return make_request_error(response->status == kNotFoundStatus && error_code == "NoSuchKey"
+                                ? ErrorCode::kNotFound
+                                : ErrorCode::kUnavailable,
+                            fmt::format("status={} code={}", response->status, error_code));
+}
+
+Result<S3Client::Response> S3Client::run_transfer(CURL* handle, const Request& request) {
+  // Read for each request, so that a replaced file needs no restart.
+  const Result<std::string> credentials = read_credentials(config_.credentials_file);
+  TICKARENA_RETURN_IF_ERROR(credentials);
+  curl_slist* headers = nullptr;
+  const auto add_header = [&](const std::string& line) {
+    headers = curl_slist_append(headers, line.c_str());
+  };
+  // libcurl 7.88 omits this header, which S3 requires.
+  add_header("x-amz-content-sha256: " + compute_sha256_text(request.content));
+  if (request.size != 0) {
+    add_header(
+        fmt::format("Range: bytes={}-{}", request.offset, request.offset + request.size - 1));
+  }
+  Response response{.body_bytes_max = std::max<size_t>(request.size, kErrorBodyBytesMax)};
+  CURLcode code = CURLE_OK;
+  const auto set_option = [&](CURLoption option, auto value) {
+    code = code != CURLE_OK ? code : curl_easy_setopt(handle, option, value);
+  };
+  if (!request.content.empty()) {
+    add_header("Content-Type: application/octet-stream");
+    set_option(CURLOPT_POSTFIELDS, request.content.data());
+    set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.content.size()));
+  }
+  set_option(CURLOPT_URL,
+             fmt::format("{}/{}/{}", config_.endpoint, config_.bucket, request.key).c_str());
+  set_option(CURLOPT_CUSTOMREQUEST, std::string(request.method).c_str());
+  set_option(CURLOPT_HTTPHEADER, headers);
+  set_option(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", config_.region).c_str());
+  set_option(CURLOPT_USERPWD, credentials->c_str());
+  set_option(CURLOPT_PROXY, "");
+  set_option(CURLOPT_NOSIGNAL, 1L);
+  set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
+  set_option(CURLOPT_TIMEOUT_MS,
+             kRequestTimeoutMs + static_cast<long>((request.content.size() + request.size) /
+                                                   kTransferBytesPerMsMin));
+  if (!config_.ca_file.empty()) {
+    set_option(CURLOPT_CAINFO, config_.ca_file.c_str());
+    set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+  }
+  set_option(CURLOPT_WRITEDATA, &response);
+  set_option(
+      CURLOPT_WRITEFUNCTION, +[](char* data, size_t /*one*/, size_t size, void* target) -> size_t {
+        auto& result = *static_cast<Response*>(target);
+        if (result.body.size() + size > result.body_bytes_max) {
+          return 0;
+        }
+        result.body.append(data, size);
+        return size;
+      });
+  set_option(CURLOPT_NOPROGRESS, 0L);
+  set_option(CURLOPT_XFERINFODATA, &is_cancelled_);
+  set_option(
+      CURLOPT_XFERINFOFUNCTION, +[](void* flag, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
+        return static_cast<std::atomic<bool>*>(flag)->load() ? 1 : 0;
+      });
+  code = code != CURLE_OK ? code : curl_easy_perform(handle);
+  curl_slist_free_all(headers);
+  if (code != CURLE_OK) {
+    return make_error(ErrorCode::kUnavailable, "{}",
+                      code == CURLE_WRITE_ERROR ? "the response exceeds the requested size"
+                                                : curl_easy_strerror(code));
+  }
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
+  return response;
+}
+
+}  // namespace tickarena

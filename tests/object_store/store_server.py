@@ -1,0 +1,131 @@
+"""MinIO on loopback, behind a proxy that injects faults."""
+
+import hashlib
+import http.client
+import http.server
+import os
+import secrets
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+MINIO = Path(__file__).resolve().parents[2] / "build/minio/bin/minio"
+BUCKET = "history"
+START_TIMEOUT_S = 60
+
+
+class ProxyHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    server: "StoreServer"
+
+    def forward_request(self) -> None:
+        store, fault = self.server, self.server.fault
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        store.request_count += 1
+        time.sleep(store.latency_s)
+        if fault == "down":
+            self.close_connection = True
+            return
+        if fault == "full" and self.command == "PUT":
+            self.send_body(507, b"<Error><Code>XMinioStorageFull</Code></Error>")
+            return
+        if fault == "no_bucket":
+            self.send_body(404, b"<Error><Code>NoSuchBucket</Code></Error>")
+            return
+        connection = http.client.HTTPConnection(store.minio_address)
+        connection.request(self.command, self.path, body, dict(self.headers))
+        response = connection.getresponse()
+        content = response.read()
+        connection.close()
+        if fault == "wrong_bytes" and response.status == 206:
+            content = secrets.token_bytes(len(content))
+        self.send_body(response.status, content)
+
+    do_GET = do_PUT = do_DELETE = forward_request
+
+    def send_body(self, status: int, content: bytes) -> None:
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(content)))
+        self.end_headers()
+        self.wfile.write(content)
+
+    def log_message(self, *arguments: Any) -> None:
+        pass
+
+
+class StoreServer(http.server.ThreadingHTTPServer):
+    request_queue_size = 256
+
+    def __init__(self, directory: Path) -> None:
+        if not MINIO.exists():
+            raise FileNotFoundError(f"{MINIO} is missing; run scripts/install-minio")
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.directory = directory
+        self.endpoint = f"http://127.0.0.1:{self.server_port}"
+        self.access_key_id, self.secret = secrets.token_hex(10), secrets.token_hex(20)
+        self.credentials_path = directory / "store.credentials"
+        self.credentials_path.write_text(f"{self.access_key_id}:{self.secret}\n")
+        # One of "", "down", "full", "no_bucket" and "wrong_bytes".
+        self.fault = ""
+        self.latency_s = 0.0
+        self.request_count = 0
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.minio_address = f"127.0.0.1:{listener.getsockname()[1]}"
+
+    def __enter__(self) -> "StoreServer":
+        environment = {
+            "PATH": os.environ["PATH"],
+            "HOME": str(self.directory),
+            "MINIO_ROOT_USER": self.access_key_id,
+            "MINIO_ROOT_PASSWORD": self.secret,
+            "MINIO_UPDATE": "off",
+            "MINIO_BROWSER": "off",
+            "MINIO_CALLHOME_ENABLE": "off",
+        }
+        command = ["setpriv", "--pdeathsig", "KILL", str(MINIO), "server", "--quiet"]
+        command += ["--address", self.minio_address, str(self.directory / "minio")]
+        self.process = subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL)
+        deadline = time.monotonic() + START_TIMEOUT_S
+        while self.send_signed_request("PUT", "").returncode != 0:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"MinIO did not start within {START_TIMEOUT_S} s")
+            time.sleep(0.1)
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+        return self
+
+    def __exit__(self, *exception: Any) -> None:
+        self.shutdown()
+        self.server_close()
+        self.process.kill()
+        self.process.wait()
+
+    def handle_error(self, *arguments: Any) -> None:
+        """Killed sequencers reset their connections."""
+
+    def send_signed_request(self, method: str, key: str) -> "subprocess.CompletedProcess[bytes]":
+        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--request", method]
+        command += ["--aws-sigv4", "aws:amz:us-east-1:s3"]
+        command += ["--user", f"{self.access_key_id}:{self.secret}"]
+        command += ["--header", f"x-amz-content-sha256: {hashlib.sha256().hexdigest()}"]
+        url = f"http://{self.minio_address}/{BUCKET}/{key}"
+        return subprocess.run([*command, url], capture_output=True)
+
+    def list_keys(self, arena_id: int | str = "*") -> set[str]:
+        root = self.directory / "minio" / BUCKET
+        # os.walk() skips the directories that a concurrent deletion removes.
+        paths = [Path(directory) for directory, _, names in os.walk(root) if "xl.meta" in names]
+        return {str(path.relative_to(root)) for path in paths if path.match(f"{arena_id}-*")}
+
+    def format_configuration(self, endpoint: str = "", deletion_delay_s: int = 0) -> str:
+        return f"""
+            [object_store]
+            endpoint = "{endpoint or self.endpoint}"
+            bucket = "{BUCKET}"
+            credentials_file = "{self.credentials_path}"
+            local_period_s = 0
+            deletion_delay_s = {deletion_delay_s}
+        """
