@@ -26,3 +26,15 @@ So only fewer writes reduce the first row, and the others are worth at most half
 | Small audiences share 5,000 writes per second and router | They made 11% of the writes of `class_period` and a quarter of those of `school_day`. The earlier pacer slowed them only once students' ticks were late |
 
 The last row has a price: on a router with over 300 such spectators, they see a tick up to 60 ms later, as large audiences do.
+
+With one student per arena, a third of the time went to the frames instead: each arena-tick brings three copies to two routers.
+
+| Change | Reason |
+|---|---|
+| Frames are read from the wire format, and feeds, ring entries and evicted frames are prefetched in stages | Protobuf copied each frame into an object; replacing a ring's oldest frame missed the cache twice on each thread |
+| A frame and its message are one allocation, with an intrusive count | It took three allocations. A ring entry shrank from 24 to 16 bytes, and a frame by about 50 |
+| Frames for a loop that has only standbys of their arena wait for its next wake-up, at most 10 ms | Half of all frames woke a loop that had nothing to write |
+
+Not built: a standby's router could subscribe only when the standby is activated, which would halve the frames of small arenas on routers and
+simulators. A failed router would then cause thousands of subscriptions and replays at the moment when students wait, and the leader's flow
+control counts on every watching router's progress.

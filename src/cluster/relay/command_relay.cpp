@@ -338,6 +338,12 @@ void CommandRelay::handle_acknowledgements(
   for (const RelayedAcknowledgement& acknowledgement : acknowledgements) {
     if (const auto entry = clients_by_handle_.find(acknowledgement.handle);
         entry != clients_by_handle_.end()) {
+      prefetch_object(entry->second);
+    }
+  }
+  for (const RelayedAcknowledgement& acknowledgement : acknowledgements) {
+    if (const auto entry = clients_by_handle_.find(acknowledgement.handle);
+        entry != clients_by_handle_.end()) {
       handle_response(*entry->second, acknowledgement);
     }
   }

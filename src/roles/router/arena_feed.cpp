@@ -42,26 +42,26 @@ ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
       revocations_outdated_at_(context.environment.get_time()) {}
 
 void ArenaFeed::add_loop(size_t loop_index) {
-  loop_indices_.push_back(loop_index);
+  loops_.push_back({static_cast<uint16_t>(loop_index)});
   repeat_stream(loop_index);
 }
 
 void ArenaFeed::repeat_stream(size_t loop_index) {
-  if (std::ranges::count(loop_indices_, loop_index) == 0) {
+  if (std::ranges::count(loops_, loop_index, &LoopEntry::index) == 0) {
     return;
   }
-  std::vector<FeedUpdate>& updates = context_.pending_updates[loop_index];
-  updates.push_back({arena_id_, StreamStart{generation_}});
+  PendingUpdates& updates = context_.pending_updates[loop_index];
+  updates.add_update(arena_id_, StreamStart{generation_});
   if (revocations_) {
-    updates.push_back({arena_id_, revocations_});
+    updates.add_update(arena_id_, revocations_);
   }
   if (generation_confirmation_) {
-    updates.push_back({arena_id_, *generation_confirmation_});
+    updates.add_update(arena_id_, *generation_confirmation_);
   }
   for (Tick tick = ring_.get_first_tick(); tick < ring_.get_end_tick(); tick = tick.next()) {
-    updates.push_back({arena_id_, ring_.get_frame(tick)});
+    updates.add_update(arena_id_, ring_.get_frame(tick));
   }
-  updates.push_back({arena_id_, published_state_});
+  updates.add_update(arena_id_, published_state_);
   if (arena_state_ == pb::ARENA_STATE_NOT_FOUND) {
     // A leader forgets a watch that failed, and the arena may have been restored since.
     arena_state_ = pb::ARENA_STATE_STARTING;
@@ -70,8 +70,18 @@ void ArenaFeed::repeat_stream(size_t loop_index) {
 }
 
 void ArenaFeed::remove_loop(size_t loop_index) {
-  loop_indices_.erase(std::remove(loop_indices_.begin(), loop_indices_.end(), loop_index),
-                      loop_indices_.end());
+  loops_.erase(std::ranges::remove(loops_, loop_index, &LoopEntry::index).begin(), loops_.end());
+}
+
+void ArenaFeed::set_frames_deferred(size_t loop_index, bool defers_frames) {
+  for (LoopEntry& loop : loops_) {
+    if (loop.index == loop_index) {
+      loop.defers_frames = defers_frames;
+    }
+  }
+  if (!defers_frames) {
+    context_.pending_updates[loop_index].expedite_updates();
+  }
 }
 
 void ArenaFeed::add_student() {
@@ -239,25 +249,26 @@ void ArenaFeed::handle_revocations(const pb::ArenaRevocations& message) {
   publish(revocations_);
 }
 
-void ArenaFeed::handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now) {
-  const ReplicaId replica_id{frame.replica_id()};
-  if (!subscriptions_.record_frame(node_id, replica_id)) {
-    return;
+void ArenaFeed::prefetch(PrefetchStage stage) const {
+  if (stage == PrefetchStage::kObject) {
+    prefetch_object(this);
+  } else if (stage == PrefetchStage::kHeaders) {
+    verifier_.prefetch_votes();
   }
-  const std::optional<Instant> closed_at =
-      frame.has_closed_at_ns()
-          ? context_.network.convert_peer_time(node_id, make_instant(frame.closed_at_ns()))
-          : std::nullopt;
-  if (is_abandoned(frame.frame(), closed_at)) {
+  ring_.prefetch_oldest_frame(stage);
+}
+
+void ArenaFeed::handle_frame(NodeId node_id, const SourceFrame& frame,
+                             std::optional<Instant> closed_at, Instant now) {
+  if (!subscriptions_.record_frame(node_id, frame.replica_id) ||
+      is_abandoned(frame.frame, closed_at)) {
     return;
   }
   // First, so that a client holds the reading of a tick when it gets the frame.
-  if (!awaits_revocations(now)) {
-    match_readings(frame);
+  if (frame.readings != nullptr && !awaits_revocations(now)) {
+    match_readings(frame.replica_id, *frame.readings);
   }
-  verifier_.add_frame(
-      replica_id, frame.frame(), closed_at, now,
-      frame.has_previous_state_hash() ? std::optional(frame.previous_state_hash()) : std::nullopt);
+  verifier_.add_frame(frame.replica_id, frame.frame, closed_at, now, frame.previous_state_hash);
   if (verifier_.has_conflict()) {
     spdlog::warn("arena {}: two sources have replaced the frame of tick={}", arena_id_,
                  verifier_.get_released_tick());
@@ -276,14 +287,13 @@ bool ArenaFeed::is_abandoned(ByteView frame, std::optional<Instant> closed_at) c
   return header && header->tick > committed_tick_;
 }
 
-void ArenaFeed::match_readings(const pb::ReplicaFrame& frame) {
-  const ReplicaId replica_id{frame.replica_id()};
-  for (const pb::ReplicaReading& reading : frame.readings()) {
+void ArenaFeed::match_readings(ReplicaId replica_id, const SourceReadings& readings) {
+  for (const pb::ReplicaReading& reading : readings) {
     if (!verifier_.is_counted(replica_id, {reading.tick()})) {
       continue;
     }
     if (std::optional<SensorFeed::Match> match = sensors_.add_reading(replica_id, reading)) {
-      context_.pending_updates[match->loop_index].push_back({arena_id_, std::move(match->reading)});
+      context_.pending_updates[match->loop_index].add_update(arena_id_, std::move(match->reading));
     }
   }
 }
@@ -303,7 +313,9 @@ void ArenaFeed::release_frames(Instant now) {
     record_tick_age(context_.environment.get_metrics().tick_verified, frame->get_closed_at(), now);
     closed_at_ = frame->get_closed_at().value_or(Instant::min());
     report_backlog(*frame, now);
-    publish(frame);
+    for (const LoopEntry& loop : loops_) {
+      context_.pending_updates[loop.index].add_update(arena_id_, frame, loop.defers_frames);
+    }
     relay_.publish_frame(*frame);
     ring_.add_frame(std::move(frame));
   }
@@ -345,8 +357,8 @@ void ArenaFeed::corrupt_view() {
 }
 
 void ArenaFeed::publish(const FeedUpdate::Event& event) {
-  for (const size_t loop_index : loop_indices_) {
-    context_.pending_updates[loop_index].push_back({arena_id_, event});
+  for (const LoopEntry& loop : loops_) {
+    context_.pending_updates[loop.index].add_update(arena_id_, event);
   }
 }
 

@@ -6,7 +6,9 @@
 
 #include "cluster/cluster_client.hpp"
 #include "roles/router/backlog_reporter.hpp"
+#include "roles/router/frame_message_reader.hpp"
 #include "roles/router/frame_relay.hpp"
+#include "roles/router/pending_updates.hpp"
 #include "roles/router/snapshot_source.hpp"
 #include "roles/router/source_subscriptions.hpp"
 
@@ -20,8 +22,8 @@ struct FeedContext {
   PeerOutbox outbox;
   /// The other routers that are alive and linked to this one.
   std::vector<NodeId> router_ids;
-  /// By viewer loop: the updates to post at the end of the iteration.
-  std::vector<std::vector<FeedUpdate>> pending_updates;
+  /// By viewer loop.
+  std::vector<PendingUpdates> pending_updates;
   /// Until then, and once a restore has begun, an arena that the cluster never had is published as
   /// UnknownArena. kNever once the router has outlived a sequencer, and so perhaps the cluster's
   /// data.
@@ -45,14 +47,14 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   /// Publishes the current state and ring again, if the loop `loop_index` was added.
   void repeat_stream(size_t loop_index);
   void remove_loop(size_t loop_index);
+  /// See FeedRequest::Kind::kDeferFrames.
+  void set_frames_deferred(size_t loop_index, bool defers_frames);
   /// Students get frames straight from the replicas, which saves them a hop.
   void add_student();
   [[nodiscard]] bool is_in_state(protocol::StreamState state) const {
     return published_state_ == state;
   }
-  [[nodiscard]] bool is_unused() const {
-    return loop_indices_.empty() && !relay_.has_subscribers();
-  }
+  [[nodiscard]] bool is_unused() const { return loops_.empty() && !relay_.has_subscribers(); }
   /// Publishes a snapshot whose tick is at least `tick`, as soon as there is one.
   void request_snapshot(Tick tick);
 
@@ -73,7 +75,11 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
 
   void handle_status(const pb::WatchedArena& status);
   void handle_revocations(const pb::ArenaRevocations& message);
-  void handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now);
+  /// Precedes handle_frame().
+  void prefetch(PrefetchStage stage) const;
+  /// `closed_at` is `frame.closed_at` on the local clock.
+  void handle_frame(NodeId node_id, const SourceFrame& frame, std::optional<Instant> closed_at,
+                    Instant now);
   void handle_snapshot(const pb::ReplicaSnapshot& snapshot);
   SourceSubscriptions& get_subscriptions() { return subscriptions_; }
   [[nodiscard]] LogGeneration get_generation() const { return generation_; }
@@ -89,6 +95,11 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void corrupt_view();
 
  private:
+  struct LoopEntry {
+    uint16_t index = 0;
+    bool defers_frames = false;
+  };
+
   /// Discards all that stems from the previous generation, whose newest ticks may be abandoned.
   void start_generation(LogGeneration generation);
   /// Closes the views and discards the frames after a rollback within a generation.
@@ -108,7 +119,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void report_backlog(const VerifiedFrame& frame, Instant now);
   void publish(const FeedUpdate::Event& event);
   void publish_snapshot();
-  void match_readings(const pb::ReplicaFrame& frame);
+  void match_readings(ReplicaId replica_id, const SourceReadings& readings);
   void advance_view(Instant now);
   void finish_view_job(ViewJob& job);
   [[nodiscard]] std::vector<CountedReplica> find_first_tier() const;
@@ -124,7 +135,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   /// Of the newest frame, whose own memory has left the cache; Instant::min() if it has none.
   /// Before the first frame, the time at which the feed was created.
   Instant closed_at_;
-  boost::container::small_vector<size_t, 4> loop_indices_;
+  boost::container::small_vector<LoopEntry, 8> loops_;
   std::optional<NodeId> leader_id_;
   /// From the newest status, and of the process that sent it.
   Tick committed_tick_;

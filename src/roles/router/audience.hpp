@@ -88,15 +88,26 @@ using ViewerLists = std::array<ViewerList, kPriorityCount>;
 
 /// The viewers of one arena on one viewer loop, and that loop's references to the arena's stream.
 struct Audience {
+  /// A frame uses the members up to `viewers_awaiting_ring`.
+  static constexpr size_t kFrameBytes = 160;
+
   ArenaId arena_id;
   /// False until the first StreamStart. Earlier updates are of an unknown generation.
   bool has_stream_started = false;
   /// Of `ring` and `snapshot`.
   LogGeneration generation;
-  /// Its GenerationNotice, as a WebSocket frame.
-  Bytes generation_message;
   FrameRing ring;
   protocol::StreamState state = protocol::StreamState::kLive;
+  /// See FanOut::kLargeAudienceSizeMin.
+  bool is_large = false;
+  /// Without the standby connections.
+  uint32_t viewer_count = 0;
+  /// Viewers that hold the newest tick.
+  ViewerLists current_viewers;
+  /// Viewers that wait for the ring to reach their resume tick.
+  ViewerLists viewers_awaiting_ring;
+  /// Its GenerationNotice, as a WebSocket frame.
+  Bytes generation_message;
   /// Null until the leader has answered, which precedes every frame.
   SharedRevocations revocations;
   /// The viewers that no `revocations` have admitted yet.
@@ -108,6 +119,8 @@ struct Audience {
   std::set<StreamId> tick_check_stream_ids;
   ViewerPresence presence;
   bool has_had_student = false;
+  /// See FeedRequest::Kind::kDeferFrames.
+  bool defers_frames = false;
 
   SharedSnapshot snapshot;
   /// The end of the ring when `snapshot` arrived.
@@ -116,18 +129,10 @@ struct Audience {
   std::array<Bytes, 4> snapshot_messages;
   bool is_snapshot_requested = false;
 
-  /// Viewers that hold the newest tick.
-  ViewerLists current_viewers;
-  /// Viewers that wait for the ring to reach their resume tick.
-  ViewerLists viewers_awaiting_ring;
   ViewerLists viewers_awaiting_snapshot;
-  /// Without the standby connections.
-  uint32_t viewer_count = 0;
   uint32_t standby_count = 0;
   /// The spectators that were not blocked at the last sweep, and those who have joined since.
   uint32_t reading_spectator_count = 0;
-  /// See FanOut::kLargeAudienceSizeMin.
-  bool is_large = false;
   /// When the last viewer left.
   Instant emptied_at{};
 };

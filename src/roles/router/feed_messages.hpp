@@ -6,7 +6,7 @@
 
 #include "client/protocol/view_messages.hpp"
 #include "roles/router/arena_access.hpp"
-#include "roles/router/frame_verifier.hpp"
+#include "roles/router/verified_frame.hpp"
 
 /// What the router's main loop, which owns the arena feeds, and its viewer loops post to each
 /// other.
@@ -81,6 +81,10 @@ struct FeedRequest {
     /// Asks for the arena's ring and state, and for all later updates.
     kOpen,
     kClose,
+    /// The loop has no viewer of the arena, apart from standby connections, so frames may wait.
+    kDeferFrames,
+    /// Ends kDeferFrames.
+    kExpediteFrames,
     /// Reports that a student has joined.
     kAddStudent,
     /// Asks for a snapshot whose tick is at least `tick`.

@@ -2,7 +2,8 @@
 
 #include <boost/circular_buffer.hpp>
 
-#include "roles/router/frame_verifier.hpp"
+#include "base/prefetch.hpp"
+#include "roles/router/verified_frame.hpp"
 
 namespace tickarena {
 
@@ -28,6 +29,15 @@ class FrameRing {
     const size_t message_size = frame->get_message().size();
     entries_.push_back({std::move(frame), total_bytes_});
     total_bytes_ += message_size;
+  }
+
+  /// Prefetches the entry that add_frame() replaces (kHeaders), and then its frame (kLists).
+  void prefetch_oldest_frame(PrefetchStage stage) const {
+    if (entries_.full() && stage == PrefetchStage::kHeaders) {
+      prefetch_line(&entries_.front());
+    } else if (entries_.full() && stage == PrefetchStage::kLists) {
+      prefetch_line(entries_.front().frame.get());
+    }
   }
 
   /// Afterwards the ring accepts a frame of any tick.

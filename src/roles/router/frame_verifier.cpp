@@ -4,26 +4,8 @@
 #include <utility>
 
 #include "base/coverage.hpp"
-#include "client/protocol/view_messages.hpp"
-#include "net/websocket_frame.hpp"
 
 namespace tickarena {
-
-namespace {
-
-Bytes make_frame_message(ByteView frame, std::optional<Instant> closed_at) {
-  constexpr size_t kEnvelopeBytesMax = 11;
-  constexpr size_t kWebSocketHeaderBytesMax = 10;
-  Bytes envelope;
-  envelope.reserve(kEnvelopeBytesMax + frame.size());
-  protocol::encode(protocol::Frame{closed_at, frame}, envelope);
-  Bytes message;
-  message.reserve(kWebSocketHeaderBytesMax + envelope.size());
-  append_websocket_frame(message, envelope);
-  return message;
-}
-
-}  // namespace
 
 void FrameVerifier::set_replicas(const std::vector<CountedReplica>& replicas) {
   replicas_.assign(replicas.begin(), replicas.end());
@@ -65,10 +47,8 @@ void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
   }
   // Both times are lower bounds, so the later one is too.
   closed_at = std::max(closed_at, match->attachment);
-  matched_frames_.insert(position,
-                         std::make_shared<const VerifiedFrame>(
-                             VerifiedFrame::Key{}, *header, make_frame_message(frame, closed_at),
-                             frame.size(), closed_at, now, previous_state_hash));
+  matched_frames_.insert(
+      position, VerifiedFrame::create(*header, frame, closed_at, now, previous_state_hash));
   votes_.remove_votes([tick](const auto& vote) { return vote.tick == tick; });
 }
 

@@ -1,64 +1,15 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
-#include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "base/time.hpp"
 #include "cluster/replica_votes.hpp"
-#include "simulation/view/frame_header.hpp"
+#include "roles/router/verified_frame.hpp"
 
 namespace tickarena {
-
-/// A frame that two counted replicas produced identically. Immutable, and shared by all threads.
-class VerifiedFrame {
- public:
-  /// Restricts construction to the verifier.
-  class Key {
-    friend class FrameVerifier;
-    Key() = default;
-  };
-
-  /// `message` ends with the `payload_size` bytes of the frame.
-  VerifiedFrame(Key /*key*/, const view::FrameHeader& header, Bytes message, size_t payload_size,
-                std::optional<Instant> closed_at, Instant verified_at,
-                std::optional<uint64_t> previous_state_hash)
-      : header_(header),
-        closed_at_(closed_at),
-        verified_at_(verified_at),
-        previous_state_hash_(previous_state_hash),
-        payload_size_(payload_size),
-        message_(std::move(message)) {}
-
-  [[nodiscard]] const view::FrameHeader& get_header() const { return header_; }
-  [[nodiscard]] Tick get_tick() const { return header_.tick; }
-  [[nodiscard]] std::optional<Instant> get_closed_at() const { return closed_at_; }
-  [[nodiscard]] Instant get_verified_at() const { return verified_at_; }
-  [[nodiscard]] std::optional<uint64_t> get_previous_state_hash() const {
-    return previous_state_hash_;
-  }
-  /// Returns true if the tick may have closed more than `age` before `now`.
-  [[nodiscard]] bool is_older_than(Duration age, Instant now) const {
-    return !closed_at_ || *closed_at_ + age < now;
-  }
-  /// The complete WebSocket frame that every viewer receives.
-  [[nodiscard]] ByteView get_message() const { return message_; }
-  /// The input of view::View::apply_frame().
-  [[nodiscard]] ByteView get_payload() const {
-    return get_message().substr(message_.size() - payload_size_);
-  }
-
- private:
-  view::FrameHeader header_;
-  std::optional<Instant> closed_at_;
-  Instant verified_at_;
-  std::optional<uint64_t> previous_state_hash_;
-  size_t payload_size_;
-  Bytes message_;
-};
-
-using SharedFrame = std::shared_ptr<const VerifiedFrame>;
 
 /// A replica that the log counts for `first_tick` and later ticks, or a first-tier router that
 /// relays frames which it has verified.
@@ -84,6 +35,12 @@ class FrameVerifier {
   /// released one. `closed_at` is a lower bound on the local clock.
   void add_frame(ReplicaId replica_id, ByteView frame, std::optional<Instant> closed_at,
                  Instant now, std::optional<uint64_t> previous_state_hash = {});
+
+  void prefetch_votes() const {
+    if (const auto votes = votes_.get_votes(); !votes.empty()) {
+      prefetch_elements(votes.back().value);
+    }
+  }
 
   [[nodiscard]] bool has_matched_frames() const { return !matched_frames_.empty(); }
   /// Returns the next matched frame, or null. Ticks ascend, and are contiguous unless a tick stayed

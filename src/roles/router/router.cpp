@@ -1,6 +1,5 @@
 #include "roles/router/router.hpp"
 
-#include <google/protobuf/arena.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -16,10 +15,6 @@ namespace {
 
 /// The number of arenas whose audience is reported to the controller.
 constexpr size_t kReportedAudienceCountMax = 16;
-/// Enough for about 500 frames. A larger message allocates the rest.
-constexpr size_t kParseBufferBytes = 64 << 10;
-/// The number of frames by which fetching a feed's memory precedes its use.
-constexpr int kPrefetchDistance = 3;
 /// From the first cluster map to FeedContext::restore_deadline.
 constexpr Duration kRestoreTimeout = 10s;
 
@@ -129,6 +124,10 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       case FeedRequest::Kind::kClose:
         feed.remove_loop(loop_index);
         break;
+      case FeedRequest::Kind::kDeferFrames:
+      case FeedRequest::Kind::kExpediteFrames:
+        feed.set_frames_deferred(loop_index, request.kind == FeedRequest::Kind::kDeferFrames);
+        break;
       case FeedRequest::Kind::kAddStudent:
         feed.add_student();
         break;
@@ -141,8 +140,8 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       case FeedRequest::Kind::kAddSensor:
         if (!feed.get_sensors().add_sensor(context_.environment.generate_random(), loop_index,
                                            request.sensor_serial_number, *request.sensor)) {
-          context_.pending_updates[loop_index].push_back(
-              {request.arena_id, SensorRefusal{request.sensor_serial_number}});
+          context_.pending_updates[loop_index].add_update(
+              request.arena_id, SensorRefusal{request.sensor_serial_number});
         }
         break;
       case FeedRequest::Kind::kRemoveSensor:
@@ -229,27 +228,46 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
 
   /// Returns false for a malformed message.
   bool handle_frame_message(NodeId node_id, ByteView bytes) {
-    google::protobuf::Arena memory(parse_buffer_.data(), parse_buffer_.size());
-    auto& message = *google::protobuf::Arena::CreateMessage<pb::FrameMessage>(&memory);
-    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    if (!frame_reader_.read_message(bytes)) {
       return false;
     }
-    handle_router_requests(node_id, message.requests());
-    handle_deliveries(node_id, message.deliveries());
+    const Instant now = context_.environment.get_time();
+    handle_router_requests(node_id, frame_reader_.get_remainder().requests());
+    handle_frames(node_id, frame_reader_.get_frames(), now);
+    handle_deliveries(node_id, frame_reader_.get_remainder().deliveries(), now);
     return true;
   }
 
-  void handle_deliveries(NodeId node_id, const pb::FrameDeliveries& deliveries) {
-    const Instant now = context_.environment.get_time();
-    for (int index = 0; index < deliveries.frames_size(); ++index) {
-      if (index + kPrefetchDistance < deliveries.frames_size()) {
-        prefetch_object(find_feed({deliveries.frames(index + kPrefetchDistance).arena_id()}));
-      }
-      const pb::ReplicaFrame& frame = deliveries.frames(index);
-      if (ArenaFeed* feed = find_feed_of_generation(frame)) {
-        feed->handle_frame(node_id, frame, now);
-      }
+  void handle_frames(NodeId node_id, const std::vector<SourceFrame>& frames, Instant now) {
+    frame_feeds_.clear();
+    for (const SourceFrame& frame : frames) {
+      frame_feeds_.push_back(find_feed(frame.arena_id));
     }
+    // The frames of a phase have the same time.
+    std::optional<Instant> peer_closed_at;
+    std::optional<Instant> closed_at;
+    visit_with_prefetch(
+        frames.size(),
+        [this](size_t index, PrefetchStage stage) {
+          if (const ArenaFeed* feed = frame_feeds_[index]) {
+            feed->prefetch(stage);
+          }
+        },
+        [&](size_t index) {
+          const SourceFrame& frame = frames[index];
+          if (std::exchange(peer_closed_at, frame.closed_at) != frame.closed_at) {
+            closed_at = frame.closed_at
+                            ? context_.network.convert_peer_time(node_id, *frame.closed_at)
+                            : std::nullopt;
+          }
+          if (ArenaFeed* feed = frame_feeds_[index];
+              feed != nullptr && feed->get_generation() == frame.generation) {
+            feed->handle_frame(node_id, frame, closed_at, now);
+          }
+        });
+  }
+
+  void handle_deliveries(NodeId node_id, const pb::FrameDeliveries& deliveries, Instant now) {
     for (const pb::ReplicaSnapshot& snapshot : deliveries.snapshots()) {
       if (ArenaFeed* feed = find_feed_of_generation(snapshot)) {
         feed->handle_snapshot(snapshot);
@@ -304,7 +322,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   void on_history_changed() override {
     feeds_.clear();
     for (size_t index = 0; index < loops_.size(); ++index) {
-      context_.pending_updates[index].clear();
+      context_.pending_updates[index].take_updates();
       loops_[index].queue->post([&viewers = *loops_[index].viewers] {
         viewers.fail_all_audiences({ErrorCode::kUnavailable, "the cluster's data was replaced"});
       });
@@ -377,7 +395,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
 
   /// Replaces all that the loop `loop_index` missed while it was stalled.
   void repeat_streams(size_t loop_index) {
-    context_.pending_updates[loop_index].clear();
+    context_.pending_updates[loop_index].take_updates();
     for (const auto& [arena_id, feed] : feeds_) {
       feed->repeat_stream(loop_index);
     }
@@ -388,19 +406,18 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     const Instant now = context_.environment.get_time();
     if (now >= next_advance_at_) {
       advance_feeds(now);
+      std::ranges::for_each(context_.pending_updates, &PendingUpdates::expedite_updates);
       next_advance_at_ = now + ArenaFeed::kAdvanceInterval;
     }
     for (size_t index = 0; index < loops_.size(); ++index) {
       if (loops_[index].queue->check_progress(now) == ViewerLoopQueue::Progress::kResumed) {
         repeat_streams(index);
       }
-      if (std::vector<FeedUpdate>& updates = context_.pending_updates[index]; !updates.empty()) {
-        std::vector<FeedUpdate> batch(std::move_iterator(updates.begin()),
-                                      std::move_iterator(updates.end()));
-        updates.clear();
+      if (PendingUpdates& updates = context_.pending_updates[index]; updates.is_urgent()) {
         session_links_.post_acknowledgements(index);
-        loops_[index].queue->post([&viewers = *loops_[index].viewers, batch = std::move(batch),
-                                   now] { viewers.apply_updates(batch, now); });
+        loops_[index].queue->post([&viewers = *loops_[index].viewers,
+                                   batch = updates.take_updates(),
+                                   now]() mutable { viewers.apply_updates(batch, now); });
       }
     }
     context_.outbox.flush(context_.network);
@@ -414,8 +431,9 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   SessionLinks session_links_;
   std::vector<Loop> loops_;
   boost::unordered_flat_map<ArenaId, std::shared_ptr<ArenaFeed>, std::hash<ArenaId>> feeds_;
-  /// Holds the parsed form of one message at a time, so that it stays in the cache.
-  std::vector<char> parse_buffer_ = std::vector<char>(kParseBufferBytes);
+  FrameMessageReader frame_reader_;
+  /// For each frame of `frame_reader_`, its feed or null.
+  std::vector<ArenaFeed*> frame_feeds_;
   bool is_draining_ = false;
   Instant next_advance_at_ = Instant::min();
 };

@@ -7,6 +7,7 @@
 
 #include "cluster/replica_votes.hpp"
 #include "roles/router/feed_messages.hpp"
+#include "roles/router/frame_verifier.hpp"
 #include "roles/router/peer_outbox.hpp"
 
 namespace tickarena {

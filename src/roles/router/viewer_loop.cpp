@@ -1,7 +1,7 @@
 #include "roles/router/viewer_loop.hpp"
 
 #include "base/coverage.hpp"
-#include "roles/router/sensor_feed.hpp"
+#include "base/prefetch.hpp"
 
 namespace tickarena {
 namespace {
@@ -12,32 +12,10 @@ constexpr size_t kSendBufferBytes = 64 << 10;
 constexpr size_t kQueuedBytesMax = 1 << 20;
 /// While spectators are behind, this limits admissions and refusals to a quarter of a loop's time.
 constexpr Duration kAcceptIntervalWhileBehind = 500us;
-/// Spreads the closes of a late router, each of which costs a write.
-constexpr int kStandbyClosesPerSweepMax = 64;
 /// A loop that is behind for this long makes the router late.
 constexpr Duration kLateDuration = 500ms;
 /// Per loop, so that clients that connect together do not replace each other before their requests.
 constexpr uint32_t kHttpConnectionCountMin = 16;
-
-/// A client probes every 5 s, so a longer silence means a sleeping device or a broken path.
-constexpr Duration kLiveSilenceMax = 6500ms;
-
-void record_presence(const Viewer& viewer, Instant now) {
-  if (viewer.audience == nullptr || viewer.is_standby()) {
-    return;
-  }
-  ViewerPresence& presence = viewer.audience->presence;
-  if (viewer.priority == kSpectatorPriority) {
-    ++presence.spectator_count;
-    return;
-  }
-  const bool is_live = viewer.audience->state == protocol::StreamState::kLive &&
-                       !viewer.snapshot_reason && viewer.blocked_since == kNever &&
-                       now >= viewer.snapshots_only_until &&
-                       now - viewer.heard_at <= kLiveSilenceMax;
-  (is_live ? presence.live_subject_hashes : presence.stale_subject_hashes)
-      .push_back(viewer.credential.subject_hash);
-}
 
 }  // namespace
 
@@ -72,42 +50,6 @@ Result<void> ViewerLoop::listen(const RouterOptions& options, bool joins_listene
                                                       .send_buffer_bytes = kSendBufferBytes,
                                                       .shares_address = loop_count_ > 1,
                                                       .joins_listener = joins_listener});
-}
-
-void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at) {
-  const Instant now = environment_.get_time();
-  updates_late_until_ = now - posted_at > kTickPeriod ? now + 2 * kTickPeriod : now;
-  access_.apply_revocations(updates);
-  for (const auto& [arena_id, event] : updates) {
-    const auto found = audiences_.find(arena_id);
-    if (found == audiences_.end()) {
-      continue;
-    }
-    Audience& audience = found->second;
-    if (const auto* start = std::get_if<StreamStart>(&event)) {
-      fan_out_.start_stream(audience, start->generation);
-    }
-    if (!audience.has_stream_started) {
-      continue;
-    }
-    if (const auto* frame = std::get_if<SharedFrame>(&event)) {
-      fan_out_.add_frame(audience, *frame);
-    } else if (const auto* snapshot = std::get_if<SharedSnapshot>(&event)) {
-      fan_out_.set_snapshot(audience, *snapshot);
-    } else if (const auto* state = std::get_if<protocol::StreamState>(&event)) {
-      fan_out_.set_state(audience, *state);
-    } else if (const auto* reading = std::get_if<SharedReading>(&event)) {
-      sensors_.send_reading(**reading);
-    } else if (const auto* refusal = std::get_if<SensorRefusal>(&event)) {
-      refuse_sensor(*refusal);
-    } else if (const auto* confirmation = std::get_if<GenerationConfirmation>(&event)) {
-      access_.confirm_generation(audience, *confirmation);
-    } else if (const auto* error = std::get_if<SharedError>(&event)) {
-      fail_audience(audience, **error);
-    } else if (std::holds_alternative<UnknownArena>(event)) {
-      fail_unknown_audience(audience);
-    }
-  }
 }
 
 void ViewerLoop::set_handover_plan(HandoverPlan plan) {
@@ -151,6 +93,11 @@ void ViewerLoop::on_websocket_opened(StreamId stream_id) {
 }
 
 void ViewerLoop::prefetch_messages(std::span<const StreamId> stream_ids) {
+  for (const StreamId stream_id : stream_ids) {
+    if (const auto found = viewers_.find(stream_id); found != viewers_.end()) {
+      prefetch_line(&found->second.audience);
+    }
+  }
   relay_.prefetch_clients(stream_ids);
 }
 
@@ -216,138 +163,6 @@ void ViewerLoop::move_due_viewers(Instant now) {
       return;
     }
   }
-}
-
-void ViewerLoop::refuse_sensor(const SensorRefusal& refusal) {
-  if (const Viewer* viewer = sensors_.find_viewer(refusal.sensor_serial_number)) {
-    fail_viewer(viewer->stream_id,
-                {ErrorCode::kLimitExceeded, fmt::format("the arena has its maximum of {} sensors",
-                                                        SensorFeed::kSensorCountMax)});
-  }
-}
-
-Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now) {
-  if (viewer.audience == nullptr) {
-    if (now >= viewer.connected_at + kSubscribeTimeout) {
-      return make_error(ErrorCode::kTimeout, "no Subscribe message arrived within {} s",
-                        kSubscribeTimeout / 1s);
-    }
-    return {};
-  }
-  if (viewer.blocked_since <= now - kBlockedTimeout) {
-    record_coverage("router.blocked_viewer_closed");
-    return make_error(ErrorCode::kTimeout, "the connection accepted no data for {} s",
-                      kBlockedTimeout / 1s);
-  }
-  return {};
-}
-
-ViewerPresence ViewerLoop::get_presence(ArenaId arena_id) const {
-  const auto found = audiences_.find(arena_id);
-  return found == audiences_.end() ? ViewerPresence{} : found->second.presence;
-}
-
-void ViewerLoop::count_spectator(const Viewer& viewer) {
-  if (viewer.audience == nullptr || viewer.priority != kSpectatorPriority ||
-      viewer.blocked_since != kNever) {
-    return;
-  }
-  Audience& audience = *viewer.audience;
-  const auto get_total = [&]() -> uint32_t& {
-    return audience.is_large ? spectator_counts_.in_large_audiences
-                             : spectator_counts_.in_small_audiences;
-  };
-  get_total() -= audience.reading_spectator_count++;
-  // Viewers are spread evenly over the loops.
-  audience.is_large =
-      audience.reading_spectator_count * loop_count_ >= FanOut::kLargeAudienceSizeMin;
-  get_total() += audience.reading_spectator_count;
-}
-
-void ViewerLoop::sweep_viewers(Instant now) {
-  if (quota_.is_late(now)) {
-    close_standbys(kStandbyClosesPerSweepMax);
-  }
-  const std::shared_ptr<const RevocationSet> revocations = token_authority_.get_revocations();
-  for (auto& [arena_id, audience] : audiences_) {
-    audience.presence.clear();
-    audience.reading_spectator_count = 0;
-    audience.is_large = false;
-  }
-  spectator_counts_ = {};
-  const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
-  handover_.start_period(viewers_.size(), now, next_sweep_at_);
-  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
-    Viewer& viewer = (entry++)->second;
-    viewer.probe_count = 0;
-    count_spectator(viewer);
-    record_presence(viewer, now);
-    handover_.consider_viewer(viewer, now);
-    if (const Result<void> result = check_timeouts(viewer, now).and_then([&] {
-          return viewer.audience == nullptr
-                     ? Result<void>()
-                     : ViewerAccess::check_token(viewer, *revocations, now, wall_time);
-        });
-        !result) {
-      fail_viewer(viewer.stream_id, result.error());
-    } else if (viewer.resume_view_hash && !viewer.is_standby() &&
-               !viewer.audience->ring.is_empty() && now >= viewer.connected_at + kResumeTimeout) {
-      record_coverage("router.viewer_ahead");
-      redirect_viewer(viewer.stream_id, {});
-    } else if (now >= viewer.next_snapshot_at) {
-      viewer.next_snapshot_at = kNever;
-      fan_out_.schedule_catch_up(viewer);
-    }
-  }
-}
-
-void ViewerLoop::sweep_audiences(Instant now) {
-  std::map<ArenaId, uint32_t> viewer_counts;
-  for (auto entry = audiences_.begin(); entry != audiences_.end();) {
-    const Audience& audience = (entry++)->second;
-    const ArenaId arena_id = audience.arena_id;
-    if (audience.viewer_count > 0) {
-      viewer_counts[arena_id] = audience.viewer_count;
-    } else if (audience.standby_count == 0 && now >= audience.emptied_at + kAudienceLingerTime) {
-      close_audience(arena_id);
-    }
-  }
-  callbacks_.report_viewer_counts(std::move(viewer_counts));
-}
-
-void ViewerLoop::fail_all_audiences(const Error& error) {
-  while (!viewers_.empty()) {
-    fail_viewer(viewers_.begin()->first, error);
-  }
-  while (!audiences_.empty()) {
-    close_audience(audiences_.begin()->first);
-  }
-}
-
-void ViewerLoop::fail_unknown_audience(const Audience& audience) {
-  const std::string message = fmt::format("arena_id={} does not exist", audience.arena_id);
-  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
-    if (const Viewer& viewer = (entry++)->second;
-        viewer.audience == &audience &&
-        (viewer.next_tick != Tick{} || viewer.has_left_generation)) {
-      fail_viewer(viewer.stream_id, {ErrorCode::kUnavailable, message + " until it is restored"});
-    }
-  }
-  fail_audience(audience, {ErrorCode::kNotFound, message});
-}
-
-void ViewerLoop::fail_audience(const Audience& audience, const Error& error) {
-  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
-    if (const Viewer& viewer = (entry++)->second; viewer.audience == &audience) {
-      fail_viewer(viewer.stream_id, error);
-    }
-  }
-  close_audience(audience.arena_id);
-}
-
-void ViewerLoop::close_audience(ArenaId arena_id) {
-  callbacks_.send_request({FeedRequest::Kind::kClose, arena_id});
-  audiences_.erase(arena_id);
 }
 
 void ViewerLoop::redirect_viewer(StreamId stream_id, const protocol::Redirect& redirect) {

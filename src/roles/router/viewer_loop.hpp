@@ -43,7 +43,8 @@ class ViewerLoop final : private HttpHandler,
 
   /// See StreamOptions::joins_listener.
   Result<void> listen(const RouterOptions& options, bool joins_listener);
-  void apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at);
+  /// Moves the frames out of `updates`.
+  void apply_updates(std::vector<FeedUpdate>& updates, Instant posted_at);
   /// Called with every cluster map. The first call makes the router ready.
   void set_handover_plan(HandoverPlan plan);
   /// Closes every viewer with `error`, and discards all frames and snapshots.
@@ -75,22 +76,30 @@ class ViewerLoop final : private HttpHandler,
   /// Returns the time after which the refused viewer should try again.
   Duration record_refusal(Instant now);
   Result<void> set_delivery(Viewer& viewer, const protocol::SetDelivery& message);
+  /// Call it when `audience` has got a viewer that is no standby.
+  void expedite_frames(Audience& audience);
   /// Closes the oldest standby connections.
   void close_standbys(int count_max);
   /// Adds `count` to the standby connections, and subtracts it from the viewers.
   void count_standby(Audience& audience, int count);
 
+  // Defined in viewer_loop_updates.cpp.
+  void prefetch_audiences(std::span<const FeedUpdate> updates) const;
+  void apply_update(FeedUpdate& update);
   void refuse_sensor(const SensorRefusal& refusal);
-  void measure_lateness(Instant now);
-  void move_due_viewers(Instant now);
-  void count_spectator(const Viewer& viewer);
-  void sweep_viewers(Instant now);
-  void sweep_audiences(Instant now);
-  /// These two destroy the audience.
+  /// These three destroy the audience.
   void fail_audience(const Audience& audience, const Error& error);
   void fail_unknown_audience(const Audience& audience);
   void close_audience(ArenaId arena_id);
+
+  // Defined in viewer_loop_sweeps.cpp.
+  void sweep_viewers(Instant now);
+  void sweep_audiences(Instant now);
+  void count_spectator(const Viewer& viewer);
   [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now);
+
+  void measure_lateness(Instant now);
+  void move_due_viewers(Instant now);
   /// These three destroy the viewer.
   void redirect_viewer(StreamId stream_id, const protocol::Redirect& redirect);
   void fail_viewer(StreamId stream_id, const Error& error);

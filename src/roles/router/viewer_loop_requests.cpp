@@ -139,6 +139,7 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   if (subscribe.is_standby) {
     return set_delivery(viewer, {.delivery = protocol::Delivery::kStandby});
   }
+  expedite_frames(audience);
   fan_out_.schedule_catch_up(viewer);
   return {};
 }
@@ -190,6 +191,7 @@ Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDeliver
     standby_viewers_.push_back(viewer);
   } else if (was_standby && !viewer.is_standby()) {
     count_standby(*viewer.audience, -1);
+    expedite_frames(*viewer.audience);
     // Restarts kResumeTimeout.
     viewer.connected_at = environment_.get_time();
     if (message.resume_generation == viewer.generation &&
@@ -202,6 +204,12 @@ Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDeliver
   }
   fan_out_.schedule_catch_up(viewer);
   return {};
+}
+
+void ViewerLoop::expedite_frames(Audience& audience) {
+  if (std::exchange(audience.defers_frames, false)) {
+    callbacks_.send_request({FeedRequest::Kind::kExpediteFrames, audience.arena_id});
+  }
 }
 
 void ViewerLoop::close_standbys(int count_max) {

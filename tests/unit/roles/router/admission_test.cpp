@@ -21,6 +21,23 @@ TEST_F(Admission, RouterWithOneEventLoopServesViewers) {
   EXPECT_EQ(viewer.probe_answer.value().probe_id, 17);
 }
 
+TEST_F(Admission, FramesThatWaitedForAStandbyAreSentAtOnceAfterItsPromotion) {
+  start_router(kRouterA);
+  const std::string token =
+      sign_token({Role::kStudent, kArenaId, "ada", viewer_environment_->get_wall_time() + 1h});
+  RecordingViewer& viewer =
+      connect_raw_viewer(protocol::encode(protocol::Subscribe{.token = token, .is_standby = true}));
+  simulation_.run_for(2s);
+  viewer.send(protocol::encode(protocol::SetDelivery{protocol::Delivery::kEveryTick}));
+  ASSERT_TRUE(wait_until_live(viewer));
+  for (int count = 0; count < 30; ++count) {
+    const Tick tick = stream_.get_newest_tick().next();
+    ASSERT_TRUE(simulation_.run_until([&] { return stream_.get_newest_tick() == tick; }, 1s));
+    simulation_.run_for(4ms);
+    ASSERT_EQ(viewer.header.value().tick, tick);
+  }
+}
+
 TEST_F(Admission, BadFirstMessagesGetAnErrorAndNoFrames) {
   start_router(kRouterA);
   const std::chrono::sys_seconds now = viewer_environment_->get_wall_time();
