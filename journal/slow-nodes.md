@@ -10,3 +10,10 @@ A sequencer that ran 15 of every 50 ms kept its leaderships. [An earlier attempt
 - Only a peer that streams entries gets the failure timeout of 80 ms, or twice its longest recent silence. Idle clusters keep 175 ms.
 - A sequencer recomputes its leadership penalty for a map only if its own eviction changed. Doing so for each map made it count as isolated
   in the moment between learning of a new node and linking to it.
+
+## Joins
+
+In `zone_loss`, a third of the joins went to the silent gateway and waited for their timeout of 3 s. A join now races the next gateway after 250 ms, unless
+the first has answered another request meanwhile, so a busy gateway gets no extra load. A student's connection races the next router on its standby socket, and a router
+asks no silent simulator for a snapshot. At an eighth of the size, in one run on 5 shared cores, the join p99 was 328 ms and no command was refused.
+The SDKs' first join has only the link's URL, so there DNS or a proxy must skip a silent gateway.

@@ -15,6 +15,8 @@ constexpr Duration kLiveAgeMax = limits::kStaleAge - 20ms;
 /// A standby connects this long after the view is live, behind the viewers that have no connection.
 constexpr Duration kStandbyDelayMin = 500ms;
 constexpr Duration kStandbyDelayMax = 2s;
+/// If the primary path has not opened after this time, the secondary one tries the next router.
+constexpr Duration kHedgeDelay = 250ms;
 /// Alternating paths are one tick apart, and three once a write is late by two ticks.
 constexpr uint64_t kOvertakeTickCount = 3;
 constexpr uint32_t kProgressDoublingsMax = 4;
@@ -75,6 +77,10 @@ Instant ViewSession::poll(Instant now) {
       deadline = std::min(deadline, get_secondary().poll(now));
     }
     deadline = std::min(deadline, get_primary().poll(now));
+    if (has_standby_ && hedge_at_ == kNever && get_primary().has_socket() && !is_connected()) {
+      hedge_at_ = now + kHedgeDelay;
+      deadline = std::min(deadline, hedge_at_);
+    }
   }
   if (reported_status_ == ViewStatus::kOverloaded) {
     return std::min(deadline, overloaded_until_);
@@ -190,7 +196,15 @@ void ViewSession::on_path_connected(Instant now, RouterPath& path) {
   if (std::exchange(stream_generation_, get_generation()) != get_generation()) {
     reading_.reset();
   }
+  const bool is_first_path = std::exchange(hedge_at_, kNever) != kNever;
+  if (is_first_path && !is_primary(path)) {
+    record_coverage("client.hedge_won");
+    swap_paths();
+  }
   path.subscribe(now, cursor_, !is_primary(path));
+  if (is_first_path) {
+    close_secondary(now);
+  }
   if (path.is_active()) {
     handle_activation(now, path);
   }
@@ -248,7 +262,7 @@ void ViewSession::on_path_disconnected(Instant now, RouterPath& path) {
   has_lost_connection_ = true;
   standby_at_ = kNever;
   if (is_primary(path)) {
-    progress_deadline_ = kNever;
+    progress_deadline_ = hedge_at_ = kNever;
     slow_snapshot_at_ = link_slow_until_ = Instant::min();
     disconnected_status_ = std::exchange(next_disconnected_status_, ViewStatus::kConnecting);
     if (!get_failure() && get_secondary().is_established()) {
@@ -293,7 +307,8 @@ void ViewSession::schedule_standby(Instant now) {
     standby_at_ =
         now + get_secondary().get_random().draw_duration(kStandbyDelayMin, kStandbyDelayMax);
   }
-  get_secondary().defer_attempts(standby_at_);
+  get_secondary().defer_attempts(
+      get_primary().get_options().urls.size() < 2 ? kNever : std::min(standby_at_, hedge_at_));
 }
 
 void ViewSession::update_deliveries(Instant now) {

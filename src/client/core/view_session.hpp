@@ -68,7 +68,7 @@ struct ViewSessionOptions {
 /// judges staleness by its own clock, because a frozen router or a blocked connection cannot say.
 ///
 /// The primary path is always active. The secondary one is a standby unless RedundancyPolicy asks
-/// for both, and is connected only while the cursor can resume, so both are of one log generation.
+/// for both, and is open only while the cursor can resume, so both are of one log generation.
 class ViewSession final : public CommandTransport, private PathOwner {
  public:
   static constexpr uint64_t kReadingLagTicksMax = 6;
@@ -179,6 +179,8 @@ class ViewSession final : public CommandTransport, private PathOwner {
   bool is_primary_suspect_ = false;
   /// The earliest time of the secondary path's next connection; kNever until the view is live.
   Instant standby_at_ = kNever;
+  /// While the primary path is opening: when the secondary one starts to race it.
+  Instant hedge_at_ = kNever;
   /// Set when a connection ends, which may change the deadlines of both paths.
   bool has_lost_connection_ = false;
   RedundancyPolicy redundancy_;

@@ -12,6 +12,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr Duration kHedgeDelay = 250ms;
+
 Bytes serialize_body(const json& body) {
   return body.dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -89,8 +91,13 @@ ClusterStatus parse_cluster_status(const json& body) {
 
 GatewayApi::GatewayApi(Environment& environment, std::vector<std::string> base_urls,
                        Duration timeout)
-    : http_client_(environment), base_urls_(std::move(base_urls)), timeout_(timeout) {
+    : environment_(environment),
+      http_client_(environment),
+      base_urls_(std::move(base_urls)),
+      response_times_(base_urls_.size(), Instant::min()),
+      timeout_(timeout) {
   TICKARENA_ASSERT(!base_urls_.empty());
+  environment.add_poller(*this);
 }
 
 void GatewayApi::create_arena(std::string_view token, std::string_view name, std::string_view scene,
@@ -113,8 +120,53 @@ void GatewayApi::create_link(std::string_view token, ArenaId arena_id, Role role
 }
 
 void GatewayApi::join_arena(std::string_view token, Callback<JoinResponse> callback) {
-  send_request(make_api_request("POST", "/v1/join", token),
-               make_json_callback(std::move(callback), parse_join_response));
+  const auto hedge = std::make_shared<Hedge>(
+      Hedge{make_api_request("POST", "/v1/join", token), request_count_++ % base_urls_.size(),
+            make_json_callback(std::move(callback), parse_join_response)});
+  send_hedged_attempt(hedge, hedge->url_index, base_urls_.size());
+  if (base_urls_.size() > 1) {
+    hedges_.emplace_back(environment_.get_time() + kHedgeDelay, hedge);
+  }
+}
+
+void GatewayApi::send_hedged_attempt(const std::shared_ptr<Hedge>& hedge, size_t url_index,
+                                     size_t attempts_left) {
+  ++hedge->open_attempt_count;
+  http_client_.send_request(
+      base_urls_[url_index], hedge->request, timeout_, [=, this](Result<HttpResponse> response) {
+        if (response) {
+          response_times_[url_index] = environment_.get_time();
+        }
+        --hedge->open_attempt_count;
+        if (!hedge->callback) {
+          return;
+        }
+        Result<Bytes> body = std::move(response).and_then(take_response_body);
+        const bool is_retryable = !body && protocol::is_retryable(body.error().code);
+        if (is_retryable && attempts_left > 1) {
+          hedge->url_index = (url_index + 1) % base_urls_.size();
+          send_hedged_attempt(hedge, hedge->url_index, attempts_left - 1);
+        } else if (!is_retryable || hedge->open_attempt_count == 0) {
+          std::exchange(hedge->callback, {})(std::move(body));
+        }
+      });
+}
+
+Instant GatewayApi::poll() {
+  const Instant now = environment_.get_time();
+  for (; !hedges_.empty() && hedges_.front().first <= now; hedges_.pop_front()) {
+    const std::shared_ptr<Hedge> hedge = hedges_.front().second;
+    if (!hedge->callback) {
+      continue;
+    }
+    // A gateway that answers other requests is busy, and a second request would add load.
+    if (response_times_[hedge->url_index] > now - kHedgeDelay) {
+      hedges_.emplace_back(now + kHedgeDelay, hedge);
+    } else {
+      send_hedged_attempt(hedge, (hedge->url_index + 1) % base_urls_.size(), 1);
+    }
+  }
+  return hedges_.empty() ? kNever : hedges_.front().first;
 }
 
 void GatewayApi::get_arena(std::string_view token, ArenaId arena_id,

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -54,7 +56,7 @@ struct ClusterStatus {
 
 /// A typed, asynchronous client of the HTTP API. A request that fails with a retryable error is
 /// tried once on each gateway. Each callback runs once, never during the call.
-class GatewayApi {
+class GatewayApi final : private Poller {
  public:
   template <typename Value>
   using Callback = std::function<void(Result<Value> result)>;
@@ -70,7 +72,7 @@ class GatewayApi {
   /// The link admits the maximum of 1,000 participants.
   void create_link(std::string_view token, ArenaId arena_id, Role role,
                    Callback<std::string> callback);
-  /// `token` must name an arena.
+  /// `token` must name an arena. A gateway that is silent for 250 ms is raced by the next one.
   void join_arena(std::string_view token, Callback<JoinResponse> callback);
   void get_arena(std::string_view token, ArenaId arena_id, Callback<ArenaDetails> callback);
   void get_history_page(std::string_view token, ArenaId arena_id, Tick from_tick,
@@ -78,13 +80,30 @@ class GatewayApi {
   void get_cluster(std::string_view token, Callback<ClusterStatus> callback);
 
  private:
+  /// A request that may be sent to a second gateway. The first success counts, or the last error.
+  struct Hedge {
+    HttpRequest request;
+    size_t url_index = 0;
+    /// Empty once it was called.
+    Callback<Bytes> callback;
+    int open_attempt_count = 0;
+  };
+
+  Instant poll() override;
+  void send_hedged_attempt(const std::shared_ptr<Hedge>& hedge, size_t url_index,
+                           size_t attempts_left);
   /// Yields the body of a 2xx response. Successive requests start at successive gateways.
   void send_request(HttpRequest request, Callback<Bytes> callback, bool is_repeatable = true);
   void send_attempt(HttpRequest request, size_t url_index, size_t attempts_left,
                     Callback<Bytes> callback);
 
+  Environment& environment_;
   HttpClient http_client_;
   std::vector<std::string> base_urls_;
+  /// The last response of each of `base_urls_`.
+  std::vector<Instant> response_times_;
+  /// At most one per recent join, in order of the time of its next check.
+  std::deque<std::pair<Instant, std::shared_ptr<Hedge>>> hedges_;
   Duration timeout_;
   size_t request_count_ = 0;
 };

@@ -36,6 +36,7 @@ bool SourceSubscriptions::record_frame(NodeId node_id, ReplicaId replica_id) {
   Subscription* subscription = find_subscription(node_id, replica_id);
   if (subscription != nullptr) {
     subscription->is_delivering = true;
+    subscription->last_frame_index = ++frame_count_;
   }
   return subscription != nullptr;
 }
@@ -84,9 +85,13 @@ void SourceSubscriptions::send_sensors(const SensorFeed& sensors) {
 }
 
 bool SourceSubscriptions::request_snapshot() {
-  for (size_t attempt = 0; attempt < subscriptions_.size(); ++attempt) {
+  // The first round skips a source that has been silent for three ticks of two others.
+  constexpr uint32_t kSilentFrameCount = 6;
+  for (size_t attempt = 0; attempt < 2 * subscriptions_.size(); ++attempt) {
     const Subscription& subscription = subscriptions_[snapshot_turn_++ % subscriptions_.size()];
-    if (subscription.is_delivering) {
+    if (subscription.is_delivering &&
+        (attempt >= subscriptions_.size() ||
+         frame_count_ - subscription.last_frame_index < kSilentFrameCount)) {
       describe_source(subscription,
                       *outbox_.get_frame_requests(subscription.node_id).add_snapshot_requests());
       return true;

@@ -42,6 +42,8 @@ class SourceSubscriptions {
     NodeId node_id;
     bool is_requested = false;
     bool is_delivering = false;
+    /// `frame_count_` after its last frame.
+    uint32_t last_frame_index = 0;
     Instant retry_at = Instant::min();
     Duration retry_delay = kRetryDelayMin;
     /// The SensorFeed version that the replica was sent.
@@ -58,6 +60,8 @@ class SourceSubscriptions {
   PeerNetwork& network_;
   PeerOutbox& outbox_;
   Subscriptions subscriptions_;
+  /// Of all sources. Wraps around.
+  uint32_t frame_count_ = 0;
   /// Starts at the node id, so that routers ask different replicas first.
   size_t snapshot_turn_ = network_.get_node_id().value;
 };

@@ -71,7 +71,10 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
   const std::optional<NodeId> target_id =
       is_drain || is_for_routers ? simulators.find_simulator(request, now)
                                  : simulators.draw_move_target(request, source->node_id, now);
-  if (target_id && (!is_for_routers || !simulators.is_unreachable(*target_id))) {
+  // A drain waits rather than stop the arena's frames.
+  const bool needs_reachable_target =
+      is_for_routers || (!is_unreachable(*source) && std::ranges::any_of(replicas, is_unreachable));
+  if (target_id && (!needs_reachable_target || !simulators.is_unreachable(*target_id))) {
     record_coverage(is_drain ? "sequencer.move_for_drain" : "sequencer.move_for_balance");
     plan.add_record(node_, *target_id).set_predecessor_id(source->replica_id.value);
     move_slot_ = std::move(slot);

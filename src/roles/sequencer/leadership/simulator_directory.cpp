@@ -89,6 +89,10 @@ void SimulatorDirectory::update_reachability(Instant now) {
       }
     }
   }
+  // No report shows that a cut has ended.
+  if (router_ids_.empty()) {
+    return;
+  }
   unreachable_ids_.clear();
   int linked_count = 0;
   for (auto& [node_id, simulator] : simulators_) {

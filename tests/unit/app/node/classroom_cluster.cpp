@@ -59,7 +59,7 @@ ClassroomCluster::ClassroomCluster(uint64_t seed, const dst::ClusterShape& shape
       return node.node->get_cluster().check_readiness().has_value();
     });
   });
-  auto& host = client_machine.emplace<ClientHost>(client_environment);
+  host_ = &client_machine.emplace<ClientHost>(client_environment);
   while (arena_ids.size() < arena_count) {
     const ArenaId arena_id = arena_ids.emplace_back(call_api<ArenaId>([&](const auto& callback) {
       api_.create_arena(admin_token_, "arena", R"({"kind": "field", "bodies": 12, "rovers": 5})",
@@ -73,12 +73,25 @@ ClassroomCluster::ClassroomCluster(uint64_t seed, const dst::ClusterShape& shape
       // One URL each, so that no client hides a fault by changing its server.
       join.router_urls = {router_url + "/v1/view"};
       students.push_back(
-          &client_machine.emplace<RecordingStudent>(simulation, host, arena_id, join));
+          &client_machine.emplace<RecordingStudent>(simulation, *host_, arena_id, join));
     }
   }
   send_commands();
   simulation.run_for(2s);
   run_until([&] { return are_all_students_live(); });
+}
+
+RecordingStudent& ClassroomCluster::add_student() {
+  const std::string token =
+      cluster.sign_token(Role::kStudent, arena_ids[0], fmt::format("student-{}", students.size()));
+  const auto join = call_api<JoinResponse>([&](const auto& callback) {
+    api_.join_arena(token, callback);
+    client_machine.request_poll();
+  });
+  students.push_back(
+      &client_machine.emplace<RecordingStudent>(simulation, *host_, arena_ids[0], join));
+  client_machine.request_poll();
+  return *students.back();
 }
 
 void ClassroomCluster::send_commands() {

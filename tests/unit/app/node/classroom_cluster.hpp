@@ -39,6 +39,8 @@ class ClassroomCluster {
   /// Returns once every student is live.
   ClassroomCluster(uint64_t seed, const dst::ClusterShape& shape, size_t arena_count);
 
+  /// Joins the first arena, with all router URLs of the response.
+  RecordingStudent& add_student();
   /// Throws if `condition` is still false after `timeout`.
   void run_until(const std::function<bool()>& condition, Duration timeout = 30s);
   /// Runs for `duration`. Returns the longest time for which a student got no tick, or no
@@ -65,6 +67,7 @@ class ClassroomCluster {
   void send_commands();
 
   GatewayApi& api_;
+  ClientHost* host_ = nullptr;
   std::string admin_token_;
 };
 

@@ -203,16 +203,13 @@ TEST_F(UnreachableReplicas, ViewsResumeIfOnlyADrainedRouterReachesTheSimulators)
   }
 }
 
-/// A known issue: a drain moves a replica even to the arena's second unreachable simulator.
 TEST_F(UnreachableReplicas, DrainKeepsTwoReachableReplicas) {
   cut_simulators(3);
   ASSERT_TRUE(test_.are_all_students_live());
   drain_node(*simulators_.back());
-  const double gap_ms = test_.measure_gap_ms(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_ms, 500), "gap_ms");
+  EXPECT_LE(test_.measure_gap_ms(5s), 500);
 }
 
-/// A known issue: without a live router, all simulators count as reachable.
 TEST_F(UnreachableReplicas, ReplicasDoNotReturnWhileAllRoutersArePaused) {
   assign_zones();
   cut_simulators(2);
@@ -225,8 +222,7 @@ TEST_F(UnreachableReplicas, ReplicasDoNotReturnWhileAllRoutersArePaused) {
     router->machine->set_paused(false);
   }
   test_.simulation.run_for(2s);
-  const bool has_returned = has_arena_on_first_two_simulators();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+  EXPECT_FALSE(has_arena_on_first_two_simulators());
 }
 
 /// Six sequencers. Only the arenas that need none of the controller's three hosts are checked.
