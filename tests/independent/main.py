@@ -18,6 +18,7 @@ from harness.backups import MaintenanceScenario
 from harness.cluster import ExistingCluster
 from harness.forced_recovery import ForcedRecoveryScenario
 from harness.live_restore import LiveRestoreScenario
+from harness.overload import OverloadScenario
 from harness.power_loss import PowerLossScenario
 from harness.scenario import FaultScenario, Scenario, run_scenario
 from record import Record
@@ -32,6 +33,7 @@ VARIANTS = {
     "forced": {"scenario_class": ForcedRecoveryScenario, "member_count": 3, "spare_count": 0},
     "power": {"scenario_class": PowerLossScenario, "member_count": 3, "spare_count": 0},
     "restore": {"scenario_class": LiveRestoreScenario, "member_count": 3, "spare_count": 0},
+    "overload": {"scenario_class": OverloadScenario, "member_count": 3, "spare_count": 0},
 }
 # Without --variant, partitions of 5 get only the faults that hit several members.
 DEFAULT_FAULTS = {

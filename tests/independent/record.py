@@ -102,7 +102,7 @@ class TeacherAction(NamedTuple):
     arena_id: int
     payload: bytes
     status: Optional[int]
-    # (tick, index) from a response with status 200.
+    # (tick, index) from a response with status 200 or 202.
     position: Optional[tuple]
     answered_at: Optional[float] = None
 
@@ -140,6 +140,28 @@ class Experiment(NamedTuple):
     last_tick: int
 
 
+class ProgramRequest(NamedTuple):
+    """A save, or a read if `base_version` is None. It is never repeated."""
+
+    base_version: Optional[int]
+    source: Optional[str]
+    sent_at: float
+    status: Optional[int] = None
+    answered_at: Optional[float] = None
+    version: Optional[int] = None
+
+    @property
+    def is_save(self):
+        return self.base_version is not None
+
+
+class ScoreReading(NamedTuple):
+    arena_id: int
+    tick: int
+    score: int
+    sent_at: float
+
+
 class Restore(NamedTuple):
     """The content of an empty cluster after a backup was restored into it."""
 
@@ -150,6 +172,7 @@ class Restore(NamedTuple):
     histories: dict
     replays: dict
     accepted_tokens: frozenset
+    program_versions: dict
 
 
 @dataclass
@@ -184,6 +207,10 @@ class Record:
     imported_histories: list = field(default_factory=list)
     # The initial states of the listed forks, by the name of the experiment that they came from.
     fork_states: dict = field(default_factory=dict)
+    program_requests: list = field(default_factory=list)
+    # The source of each version of the stored program at the end.
+    program_versions: dict = field(default_factory=dict)
+    scores: list = field(default_factory=list)
     restore: Optional[Restore] = None
     event_counts: Counter = field(default_factory=Counter)
     required_events: list = field(default_factory=list)

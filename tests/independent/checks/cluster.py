@@ -81,6 +81,14 @@ def check_revocation_takes_effect(record):
     return find_unmet_expectations(record, "revocation")
 
 
+def check_evictions_are_bounded(record):
+    return find_unmet_expectations(record, "eviction")
+
+
+def check_waiting_arenas_start(record):
+    return find_unmet_expectations(record, "admission")
+
+
 def check_no_node_crashes(record):
     return find_unmet_expectations(record, "crash")
 

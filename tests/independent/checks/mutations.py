@@ -6,10 +6,20 @@ A mutation receives a copy whose containers it may change. Their elements are im
 import copy
 import dataclasses
 import functools
+import math
 
-from checks import administration, backup, cluster, commands, generations, timeline, views
+from checks import (
+    administration,
+    backup,
+    cluster,
+    commands,
+    coursework,
+    generations,
+    timeline,
+    views,
+)
 from client import payloads
-from record import Experiment, LoggedCommand, QuorumLoss, Record, TokenUse
+from record import Experiment, LoggedCommand, ProgramRequest, QuorumLoss, Record, TokenUse
 
 
 def copy_record(record):
@@ -318,6 +328,39 @@ def restore_without_revocation(record):
     record.restore = record.restore._replace(accepted_tokens={get_first_revocation(record).token})
 
 
+def replace_confirmed_save(record, get_changes):
+    replace_first(record.program_requests, lambda r: r.is_save and r.status == 200, get_changes)
+
+
+def overwrite_other_tab(record):
+    replace_confirmed_save(record, lambda save: {"base_version": save.base_version - 1})
+
+
+def store_refused_save(record):
+    save = next(r for r in record.program_requests if r.is_save and r.status == 200)
+    record.program_requests.append(save._replace(status=409))
+
+
+def read_outdated_program(record):
+    record.program_requests.append(ProgramRequest(None, "first", math.inf, 200, math.inf, 1))
+
+
+def lose_program_versions(record):
+    record.program_versions = {1: "first"}
+
+
+def restore_first_program_version(record):
+    record.restore = record.restore._replace(program_versions={1: "first"})
+
+
+def miscount_score(record):
+    record.scores[-1] = record.scores[-1]._replace(score=record.scores[-1].score + 1)
+
+
+def read_outdated_score(record):
+    record.scores.append(record.scores[0]._replace(tick=0, score=0, sent_at=math.inf))
+
+
 def miss_expectation(group, record):
     record.add_expectation(group, "doctored", None, "timeout")
 
@@ -361,6 +404,8 @@ MUTATIONS_BY_CHECK = {
     cluster.check_no_node_crashes: [functools.partial(miss_expectation, "crash")],
     cluster.check_maintenance_completes: [functools.partial(miss_expectation, "maintenance")],
     cluster.check_revocation_takes_effect: [functools.partial(miss_expectation, "revocation")],
+    cluster.check_evictions_are_bounded: [functools.partial(miss_expectation, "eviction")],
+    cluster.check_waiting_arenas_start: [functools.partial(miss_expectation, "admission")],
     cluster.check_required_events: [omit_required_event],
     administration.check_teacher_actions: [
         misreport_action,
@@ -378,10 +423,15 @@ MUTATIONS_BY_CHECK = {
     ],
     administration.check_imports_equal_their_source: [truncate_import],
     administration.check_forks_agree: [fork_another_state],
+    coursework.check_program_versions_are_unique: [overwrite_other_tab, store_refused_save],
+    coursework.check_program_reads_are_current: [read_outdated_program],
+    coursework.check_programs_persist: [lose_program_versions],
+    coursework.check_scores_follow_the_log: [miscount_score, read_outdated_score],
 }
 
 # The same for a record that has a restore.
 RESTORE_MUTATIONS_BY_CHECK = {
+    coursework.check_programs_persist: [lose_program_versions, restore_first_program_version],
     backup.check_restored_history: [
         restore_older_history,
         restore_other_commands,

@@ -86,8 +86,8 @@ def find_wrong_spawns(view, previous_body_ids, frame, commands):
 
 
 def check_decoded_views(record):
-    """Decodes each distinct payload once; check_viewers_agree covers the copies."""
-    distinct = {delivery.payload: delivery for delivery in record.deliveries}.values()
+    """Decodes each distinct payload of an arena once; check_viewers_agree covers the copies."""
+    distinct = {(d.arena_id, d.payload): d for d in record.deliveries}.values()
     views = {}
     for delivery in sorted(distinct, key=lambda d: (d.tick, d.snapshot_reason)):
         view = views.pop(delivery.arena_id, None)

@@ -4,6 +4,7 @@ import struct
 
 CLAIM_ROVER, FORCE, DRIVE, SPAWN, JOINT, REMOVE_BODY = range(1, 7)
 SET_PAUSED, REMOVE_PARTICIPANT, SET_PERMISSIONS = 16, 20, 21
+START_ROUND, ADJUST_SCORE = 23, 25
 OWN_ROVER = 0
 
 
@@ -59,3 +60,12 @@ def encode_remove_participant(participant_id, is_blocked):
 
 def encode_set_paused(is_paused):
     return bytes([SET_PAUSED, is_paused])
+
+
+def encode_adjust_team_score(amount):
+    """Corrects the first counter of the first team in the latest round."""
+    return struct.pack("<B2I2Bi", ADJUST_SCORE, 0, 0, 1, 0, amount)
+
+
+def decode_score_amount(payload):
+    return struct.unpack("<i", payload[-4:])[0]

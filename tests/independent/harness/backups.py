@@ -91,6 +91,7 @@ class MaintenanceScenario(FaultScenario):
             {id: await export_history(cluster.api, id) for id in arena_ids},
             {id: await cluster.run_admin_command("replay", id) for id in arena_ids},
             frozenset(token for token, is_accepted in token_states.items() if is_accepted),
+            await self.program_editor.read_all_versions(),
         )
         await lost_tokens.reuse_ids()
         await self.stale_tokens.try_tokens(self.backup_started_at)

@@ -11,7 +11,7 @@ from client import messages, payloads
 from client.http_api import send_request
 from client.viewer import Viewer
 from harness.workload import cancel_tasks
-from record import Revocation, TeacherAction, TokenUse
+from record import Revocation, TokenUse
 
 ENDPOINTS = "join", "experiments", "commands"
 # A revocation takes effect only once the harness has healed the current fault.
@@ -29,13 +29,9 @@ async def send_teacher_actions(workload, arena_id):
             "body_quota": 20 + index % 200,
             "joint_quota": 20 + index // 200,
         }
-        actions = workload.record.teacher_actions
         payload = payloads.encode_set_permissions(**permissions)
-        actions.append(TeacherAction(arena_id, payload, None, None))
         body = {"action": "set_permissions", **permissions}
-        status, response = await workload.send_once("POST", f"/v1/arenas/{arena_id}/actions", body)
-        position = (response["tick"], response["index"]) if status == 200 else None
-        actions[-1] = TeacherAction(arena_id, payload, status, position, time.monotonic())
+        status = await workload.send_action(arena_id, payload, body)
         workload.record.event_counts[f"teacher action {status}"] += 1
 
 

@@ -5,10 +5,11 @@ import re
 import time
 
 from client.history import export_history
-from harness import bad_requests, disks, experiments, irregular_senders, revocations
+from harness import bad_requests, disks, experiments, irregular_senders, revocations, scores
 from harness.cluster import Cluster
 from harness.faults import Faults
 from harness.observer import Observer
+from harness.programs import ProgramEditor
 from harness.stale_tokens import StaleTokens
 from harness.workload import SCENE_BODY_COUNT, Workload, cancel_tasks, generate_bouncing_scene
 
@@ -21,6 +22,9 @@ SLOW_EVENTS = (
     "link revocation 204",
     "subject revocation 201",
     "forked import",
+    "program POST 200",
+    "program POST 409",
+    "results 200",
     "resume from standby",
     "epoch continued on the second path",
 )
@@ -37,6 +41,7 @@ class Scenario:
         self.workload = Workload(cluster, record, task_group, options.seed)
         self.observer = Observer(self.workload)
         self.exported_tick = 0
+        self.program_editor = None
 
     async def start_load(self):
         workload = self.workload
@@ -48,6 +53,9 @@ class Scenario:
         workload.bouncing_arena_id = await workload.create_arena("bouncing", bouncing_scene)
         managed_id = await workload.create_arena("managed", {"kind": "field", "bodies": 10})
         workload.managed_arena_id = managed_id
+        await scores.start_match(workload)
+        self.program_editor = ProgramEditor(workload, quiet_id)
+        await self.program_editor.start_editing()
         await workload.start_class(busy_id, self.options.students)
         await workload.start_class(quiet_id, 2)
         for _ in range(2):
@@ -106,11 +114,15 @@ class Scenario:
         last_ticks = dict.fromkeys(self.workload.arena_ids, 0)
         for event in record.deliveries + [o for o in record.outcomes if o.is_saved]:
             last_ticks[event.arena_id] = max(last_ticks[event.arena_id], event.tick)
+        for reading in record.scores:
+            last_ticks[reading.arena_id] = max(last_ticks[reading.arena_id], reading.tick)
         await self.observer.wait_for_repair()
         await self.wait_for_hashes(last_ticks)
         record.listed_arenas = await experiments.export_arenas(self.workload)
         record.listed_experiments = await experiments.list_experiments(api, last_ticks)
         record.final_token_states = await revocations.get_token_states(self.observer)
+        if self.program_editor:
+            record.program_versions = await self.program_editor.read_all_versions()
         for arena_id in last_ticks:
             record.histories[arena_id] = await export_history(api, arena_id)
             record.replays[arena_id] = await self.cluster.run_admin_command("replay", arena_id)

@@ -6,12 +6,14 @@ import itertools
 import json
 import random as random_module
 import secrets
+import time
 
 from client import payloads
 from client.command_session import CommandSession
 from client.http_api import send_request
 from client.second_path import StandbyViewer, TwoPathSession
 from client.viewer import Viewer
+from record import TeacherAction
 
 # Sleeping between commands keeps every sender at or below 30 per second, resends included.
 COMMAND_INTERVAL_S = 1 / 30
@@ -69,6 +71,16 @@ class Workload:
             subject = f"{method} {path}: {content!r}"
             self.record.add_expectation("api", subject, "success or a retryable error", status)
         return status, json.loads(content or "{}")
+
+    async def send_action(self, arena_id, payload, body):
+        """Sends a teacher's action once, and returns the status."""
+        actions = self.record.teacher_actions
+        index = len(actions)
+        actions.append(TeacherAction(arena_id, payload, None, None))
+        status, response = await self.send_once("POST", f"/v1/arenas/{arena_id}/actions", body)
+        position = (response["tick"], response["index"]) if status in (200, 202) else None
+        actions[index] = TeacherAction(arena_id, payload, status, position, time.monotonic())
+        return status
 
     async def request_arena(self, name, path, body):
         """Creates, forks or imports an arena once. Returns the response if it succeeded."""
