@@ -53,11 +53,11 @@ class Scenario:
         workload.bouncing_arena_id = await workload.create_arena("bouncing", bouncing_scene)
         managed_id = await workload.create_arena("managed", {"kind": "field", "bodies": 10})
         workload.managed_arena_id = managed_id
+        await workload.start_class(busy_id, self.options.students)
+        await workload.start_class(quiet_id, 2)
         await scores.start_match(workload)
         self.program_editor = ProgramEditor(workload, quiet_id)
         await self.program_editor.start_editing()
-        await workload.start_class(busy_id, self.options.students)
-        await workload.start_class(quiet_id, 2)
         for _ in range(2):
             workload.start_viewer(workload.run_intermittent_viewer(busy_id))
         workload.start_sender(workload.run_administrator())

@@ -384,6 +384,22 @@ TEST(WorldProperty, CorruptionsOfOneSleepingBodyGiveDifferentHashesOnceItIsRead)
   }
 }
 
+TEST(WorldProperty, CheckpointDoesNotHideTheCorruptionOfASleepingBody) {
+  CommandedWorld arena(R"({"starts_asleep": true, "bodies": [{"radius": 0.2}]})");
+  arena.run_for(0.1);
+  std::set<uint64_t> hashes;
+  for (const World& replica : make_corrupt_replicas(arena.world)) {
+    Bytes checkpoint;
+    replica.save(checkpoint);
+    Result<World> loaded = World::load(checkpoint);
+    if (loaded) {
+      loaded->run_tick({});
+    }
+    // Refusing the checkpoint reveals the corruption too.
+    EXPECT_TRUE(loaded ? hashes.insert(loaded->get_hash()).second : !hashes.empty());
+  }
+}
+
 TEST(WorldProperty, CorruptionsOfOneSleepingBodyGiveDifferentHashesBeforeAnyEffect) {
   // The second ball grazes the intact body, and passes both displaced ones.
   for (const double speed : {1, 10, 60}) {
