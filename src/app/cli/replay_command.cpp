@@ -52,16 +52,18 @@ Result<void> verify_experiment(const ExperimentSource& source, bool prints_json)
   const std::string state_hash = fmt::format("{:016x}", replayer.find_world()->get_hash());
   const Json results = collector.format_results(*replayer.find_world());
   if (prints_json) {
-    fmt::print("{}\n", Json{{"name", header.name()},
-                            {"engine_version", header.engine_version()},
-                            {"first_tick", header.first_tick()},
-                            {"last_tick", header.last_tick()},
-                            {"tick_count", tick_count},
-                            {"command_count", command_count},
-                            {"matched_hash_count", replayer.get_matched_hash_count()},
-                            {"state_hash", state_hash},
-                            {"results", results}}
-                           .dump());
+    Json summary{{"name", header.name()},
+                 {"engine_version", header.engine_version()},
+                 {"first_tick", header.first_tick()},
+                 {"last_tick", header.last_tick()},
+                 {"tick_count", tick_count},
+                 {"command_count", command_count},
+                 {"matched_hash_count", replayer.get_matched_hash_count()},
+                 {"state_hash", state_hash}};
+    if (!results.is_null()) {
+      summary["results"] = results;
+    }
+    fmt::print("{}\n", summary.dump());
   } else {
     fmt::print(
         "Replayed ticks {} to {} with {} commands. All {} hashes verified live match.\n"
