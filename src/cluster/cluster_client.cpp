@@ -3,32 +3,21 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
+
+#include "cluster/map_delta.hpp"
 
 namespace tickarena {
 namespace {
 
 constexpr Duration kReportInterval = 250ms;
+/// check_role_counts() needs no more.
+constexpr int kResponsiveNodeCountMax = 2;
 
 pb::ClusterMessage make_stop_notice() {
   pb::ClusterMessage message;
   message.mutable_stop_notice();
   return message;
-}
-
-bool needs_link(pb::NodeRole role, pb::NodeRole other_role) {
-  const auto [lower_role, higher_role] = std::minmax(role, other_role);
-  return lower_role == pb::NODE_ROLE_SEQUENCER || higher_role == pb::NODE_ROLE_ROUTER;
-}
-
-/// Returns the element of `entries`, which is sorted by `get_id`, whose id is `id`.
-template <typename Entry, typename GetId>
-const Entry* find_entry(const google::protobuf::RepeatedPtrField<Entry>& entries, uint32_t id,
-                        GetId get_id) {
-  const auto entry = std::partition_point(entries.begin(), entries.end(),
-                                          [&](const Entry& other) { return get_id(other) < id; });
-  return entry != entries.end() && get_id(*entry) == id ? &*entry : nullptr;
 }
 
 }  // namespace
@@ -39,16 +28,11 @@ ClusterClient::ClusterClient(Environment& environment, PeerNetwork& network,
     : environment_(environment),
       network_(network),
       description_(std::move(description)),
-      controllers_(std::move(controllers)),
+      links_(environment, network, description_, std::move(controllers), map_),
       load_meter_(environment, description_.role(), kReportInterval) {
   load_.set_problem("the node is starting");
   network_.add_handler(Channel::kCluster, *this);
   environment_.add_poller(*this);
-  for (const ControllerAddress& controller : controllers_) {
-    if (should_dial(controller.node_id, pb::NODE_ROLE_SEQUENCER)) {
-      network_.connect(controller.node_id, controller.peer_address);
-    }
-  }
 }
 
 void ClusterClient::add_observer(ClusterObserver& observer) {
@@ -56,18 +40,38 @@ void ClusterClient::add_observer(ClusterObserver& observer) {
 }
 
 const pb::NodeEntry* ClusterClient::find_node(NodeId node_id) const {
-  return find_entry(map_.nodes(), node_id.value,
-                    [](const pb::NodeEntry& node) { return node.description().node_id(); });
+  return find_map_entry(map_.nodes(), node_id.value);
 }
 
 const pb::PartitionEntry* ClusterClient::find_partition(PartitionId partition_id) const {
-  return find_entry(map_.partitions(), partition_id.value,
-                    [](const pb::PartitionEntry& partition) { return partition.partition_id(); });
+  return find_map_entry(map_.partitions(), partition_id.value);
 }
 
 std::optional<NodeId> ClusterClient::find_leader(PartitionId partition_id) const {
   const auto leader = leaders_.find(partition_id);
   return leader == leaders_.end() ? std::nullopt : leader->second.node_id;
+}
+
+std::optional<NodeId> ClusterClient::find_known_leader(PartitionId partition_id) const {
+  if (const std::optional<NodeId> leader_id = find_leader(partition_id);
+      leader_id || !map_.is_sparse()) {
+    return leader_id;
+  }
+  const pb::PartitionEntry* partition = find_partition(partition_id);
+  const NodeId leader_id{partition == nullptr ? 0 : partition->leader_node_id()};
+  return leader_id != NodeId{} && is_reachable(leader_id) ? std::optional(leader_id) : std::nullopt;
+}
+
+Term ClusterClient::get_leader_term(PartitionId partition_id) const {
+  if (!find_leader(partition_id) && find_known_leader(partition_id)) {
+    return {find_partition(partition_id)->leader_term()};
+  }
+  return leaders_.contains(partition_id) ? leaders_.at(partition_id).term : Term{};
+}
+
+bool ClusterClient::is_reachable(NodeId node_id) const {
+  const pb::NodeEntry* node = map_.is_sparse() ? find_node(node_id) : nullptr;
+  return is_linked(node_id) || (node != nullptr && node->is_alive() && !links_.expects_link(*node));
 }
 
 Instant ClusterClient::get_leader_start_time(PartitionId partition_id) const {
@@ -118,16 +122,26 @@ void ClusterClient::send_key_change(const pb::KeyChange& change, NodeRequestCall
 }
 
 void ClusterClient::confirm_controller(NodeRequestCallback callback) {
-  send_confirmation_query(/*collects_reports=*/false, std::move(callback));
+  send_confirmation_query({}, std::move(callback));
+}
+
+void ClusterClient::fetch_loads(NodeRequestCallback callback) {
+  pb::PartitionQuery query;
+  query.set_needs_all_loads(true);
+  send_confirmation_query(query, std::move(callback));
 }
 
 void ClusterClient::collect_reports(NodeRequestCallback callback) {
-  send_confirmation_query(/*collects_reports=*/true, std::move(callback));
+  pb::PartitionQuery query;
+  query.set_needs_all_loads(true);
+  query.set_collects_reports(true);
+  send_confirmation_query(query, std::move(callback));
 }
 
-void ClusterClient::send_confirmation_query(bool collects_reports, NodeRequestCallback callback) {
+void ClusterClient::send_confirmation_query(const pb::PartitionQuery& query,
+                                            NodeRequestCallback callback) {
   pb::ControllerMessage message;
-  message.mutable_partition_query()->set_collects_reports(collects_reports);
+  *message.mutable_partition_query() = query;
   send_controller_request(
       std::move(message), [callback = std::move(callback)](const Result<void>& result) {
         callback(!result && result.error().code == ErrorCode::kNotFound ? Result<void>() : result);
@@ -176,6 +190,9 @@ void ClusterClient::announce_leadership(PartitionId partition_id, Term term, boo
     own_announcements_[partition_id] = message;
   } else {
     own_announcements_.erase(partition_id);
+    if (partition_id == kControllerPartitionId) {
+      map_sender_.stop_publishing();
+    }
   }
 }
 
@@ -183,12 +200,6 @@ void ClusterClient::request_term_end(PartitionId partition_id, Term term) {
   pb::ClusterMessage message;
   message.mutable_term_end_query()->set_partition_id(partition_id.value);
   message.mutable_term_end_query()->set_term(term.value);
-  broadcast(std::move(message));
-}
-
-void ClusterClient::publish_map(pb::ClusterMap map) {
-  pb::ClusterMessage message;
-  *message.mutable_map() = std::move(map);
   broadcast(std::move(message));
 }
 
@@ -224,8 +235,8 @@ bool ClusterClient::admit_message(NodeId node_id, const pb::ClusterMessage& mess
   if (!is_compatible) {
     network_.restrict_link(node_id);
     // The other members of this node's partitions may need its answers to recover.
-    if (foreign_controller_id_ == node_id) {
-      connect_nodes(message.map());
+    if (foreign_controller_id_ == node_id && message.has_map()) {
+      links_.connect_dense_nodes(message.map());
     }
   }
   return is_compatible;
@@ -235,13 +246,9 @@ void ClusterClient::leave_history() {
   spdlog::warn(
       "the sequencers have cluster_history_id={:x}; discarding all state of other histories",
       history_id_.value);
-  for (const pb::NodeEntry& node : map_.nodes()) {
-    if (const NodeId node_id{node.description().node_id()}; !is_controller(node_id)) {
-      network_.stop_connecting(node_id);
-    }
-  }
   map_.Clear();
-  neighborhoods_ = {};
+  map_source_id_.reset();
+  links_.apply_map();
   term_ends_ = {};
   retained_state_ = {};
   rollback_detector_ = {};
@@ -280,8 +287,8 @@ void ClusterClient::on_peer_connected(NodeId node_id) {
     send_message(node_id, {});
   }
   // Every sequencer passes on its map, so that a node can start while the controller is down.
-  if (description_.role() == pb::NODE_ROLE_SEQUENCER && map_.nodes_size() > 0) {
-    send_map(node_id);
+  if (description_.role() == pb::NODE_ROLE_SEQUENCER) {
+    map_sender_.handle_connection(node_id);
   }
   if (is_stopping_) {
     network_.send(node_id, Channel::kCluster, make_stop_notice());
@@ -298,6 +305,12 @@ void ClusterClient::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/)
   stopping_ids_.erase(node_id);
   responsive_nodes_.erase(node_id);
   peer_history_ids_.erase(node_id);
+  delta_bases_.erase(node_id);
+  if (map_source_id_ == node_id) {
+    map_source_id_.reset();
+  }
+  map_sender_.handle_disconnection(node_id);
+  map_offers_.remove_offer(node_id);
   for (auto& [partition_id, leader] : leaders_) {
     if (leader.node_id == node_id) {
       leader.node_id.reset();
@@ -308,10 +321,17 @@ void ClusterClient::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/)
 
 void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
   pb::ClusterMessage parsed;
-  if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+  if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+      !expand_message(parsed) || !decode_map(node_id, parsed)) {
     network_.reset_link(node_id);
   } else if (!admit_message(node_id, parsed)) {
     return;
+  } else if (parsed.has_map_offer()) {
+    map_offers_.add_offer(node_id, parsed.map_offer(), environment_.get_time());
+  } else if (parsed.has_map_request() && description_.role() == pb::NODE_ROLE_SEQUENCER) {
+    map_sender_.answer_map_request(node_id);
+  } else if (parsed.has_map() && parsed.base_sequence() != 0) {
+    install_delta(std::move(*parsed.mutable_map()));
   } else if (parsed.has_map()) {
     receive_map(node_id, std::move(*parsed.mutable_map()));
   } else if (parsed.has_announcement()) {
@@ -343,8 +363,14 @@ Instant ClusterClient::poll() {
   }
   if (now >= next_report_time_) {
     next_report_time_ = now + kReportInterval;
+    links_.renew_leases(find_leader(kControllerPartitionId).has_value());
     send_report(now);
     publish_responsive_nodes();
+    if (const std::optional<NodeId> node_id = map_offers_.take_due_offer(now)) {
+      pb::ClusterMessage request;
+      request.mutable_map_request();
+      network_.send(*node_id, Channel::kCluster, request);
+    }
   }
   requests_.expire_requests(now);
   return next_report_time_;
@@ -361,7 +387,7 @@ void ClusterClient::send_report(Instant now) {
   report.mutable_load()->set_map_sequence(map_.sequence());
   report.mutable_load()->set_is_stopping(is_stopping_);
   report.mutable_load()->set_problem(find_problem());
-  add_impaired_links(*report.mutable_load());
+  links_.add_to_report(report);
   for (ClusterObserver* observer : observers_) {
     observer->add_load(report);
   }
@@ -389,11 +415,15 @@ void ClusterClient::publish_responsive_nodes() {
   }
   pb::ClusterMessage message;
   auto& node_ids = *message.mutable_responsive_nodes()->mutable_node_ids();
-  for (const pb::NodeEntry& node : map_.nodes()) {
-    const pb::NodeDescription& peer = node.description();
-    if ((peer.role() == pb::NODE_ROLE_SIMULATOR || peer.role() == pb::NODE_ROLE_ROUTER) &&
-        network_.is_responsive({peer.node_id()})) {
-      node_ids.Add(peer.node_id());
+  const std::vector<NodeId> connected_ids = network_.get_connected_nodes();
+  for (const pb::NodeRole role : {pb::NODE_ROLE_SIMULATOR, pb::NODE_ROLE_ROUTER}) {
+    const int end_count = node_ids.size() + kResponsiveNodeCountMax;
+    for (const NodeId node_id : connected_ids) {
+      if (const pb::NodeEntry* node = node_ids.size() < end_count ? find_node(node_id) : nullptr;
+          node != nullptr && node->description().role() == role &&
+          network_.is_responsive(node_id)) {
+        node_ids.Add(node_id.value);
+      }
     }
   }
   if (!std::ranges::equal(node_ids, own_responsive_nodes_.responsive_nodes().node_ids())) {
@@ -402,37 +432,19 @@ void ClusterClient::publish_responsive_nodes() {
   }
 }
 
-void ClusterClient::add_impaired_links(pb::NodeLoad& load) const {
-  for (const pb::NodeEntry& node : map_.nodes()) {
-    const NodeId node_id{node.description().node_id()};
-    if (!node.is_alive() || node_id == network_.get_node_id() ||
-        !needs_link(description_.role(), node.description().role())) {
-      continue;
-    }
-    if (!network_.is_responsive(node_id)) {
-      load.add_unlinked_node_ids(node_id.value);
-    } else if (network_.is_relayed(node_id)) {
-      load.add_relayed_node_ids(node_id.value);
-    }
-  }
-}
-
 std::set<NodeId> ClusterClient::get_sequencer_ids() const {
   std::set<NodeId> node_ids;
-  for (const ControllerAddress& controller : controllers_) {
+  for (const ControllerAddress& controller : get_controllers()) {
     node_ids.insert(controller.node_id);
   }
-  for (const pb::NodeEntry& node : map_.nodes()) {
-    if (node.description().role() == pb::NODE_ROLE_SEQUENCER) {
-      node_ids.insert({node.description().node_id()});
-    }
-  }
+  const std::vector<NodeId>& map_ids = get_neighborhoods(pb::NODE_ROLE_SEQUENCER).get_node_ids();
+  node_ids.insert(map_ids.begin(), map_ids.end());
   return node_ids;
 }
 
 std::string ClusterClient::describe_controller_outage() const {
   std::vector<NodeId> missing_ids;
-  for (const ControllerAddress& controller : controllers_) {
+  for (const ControllerAddress& controller : get_controllers()) {
     if (!is_linked(controller.node_id)) {
       missing_ids.push_back(controller.node_id);
     }
@@ -445,7 +457,7 @@ std::string ClusterClient::describe_controller_outage() const {
       "the controller has no leader, and sequencers [{}] are unreachable; start them, or see "
       "{}`tickarena log force-recovery`",
       fmt::join(missing_ids, ", "),
-      2 * missing_ids.size() < controllers_.size()
+      2 * missing_ids.size() < get_controllers().size()
           ? "`tickarena log declare-lost` or, if `tickarena log status` says that no majority of "
             "voters has a log, "
           : "");
@@ -461,11 +473,8 @@ std::string ClusterClient::find_problem() const {
   if (find_node(NodeId{description_.node_id()})->description().role() != description_.role()) {
     return "node.id is registered with another role; choose an unused id";
   }
-  for (const pb::PartitionEntry& partition : map_.partitions()) {
-    if (!find_leader(PartitionId{partition.partition_id()})) {
-      return fmt::format("partition_id={} has no leader that the node reaches",
-                         partition.partition_id());
-    }
+  if (const Result<void> leaders = check_leaders(); !leaders) {
+    return leaders.error().message;
   }
   if (description_.role() != pb::NODE_ROLE_ROUTER) {
     return {};
@@ -473,123 +482,37 @@ std::string ClusterClient::find_problem() const {
   return reaches_role(pb::NODE_ROLE_SIMULATOR, 2) ? "" : "too few simulators are linked";
 }
 
+Result<void> ClusterClient::check_leaders() const {
+  const bool is_current = is_map_current();
+  int leaderless_count = 0;
+  for (const pb::PartitionEntry& partition : map_.partitions()) {
+    const PartitionId partition_id{partition.partition_id()};
+    if (map_.is_sparse() && is_current ? partition.leader_node_id() != 0
+                                       : find_known_leader(partition_id).has_value()) {
+      continue;
+    }
+    const bool is_cut =
+        is_current && partition.leader_node_id() != 0 && !is_linked({partition.leader_node_id()});
+    if (is_cut || 2 * ++leaderless_count > map_.partitions_size()) {
+      return make_error(ErrorCode::kNoQuorum, "partition_id={} has no leader that the node reaches",
+                        partition_id);
+    }
+  }
+  return {};
+}
+
 bool ClusterClient::reaches_role(pb::NodeRole role, size_t count_min) const {
-  size_t registered_count = 0;
-  size_t alive_count = 0;
+  const size_t registered_count = get_neighborhoods(role).get_node_ids().size();
   size_t linked_count = 0;
-  for (const pb::NodeEntry& node : map_.nodes()) {
-    if (node.description().role() == role) {
-      ++registered_count;
-      alive_count += node.is_alive() ? 1 : 0;
-      const NodeId node_id{node.description().node_id()};
-      // A sequencer with direct links is a better leader than one that needs a relay.
-      const bool is_excluded =
-          description_.role() == pb::NODE_ROLE_SEQUENCER && network_.is_relayed(node_id);
-      linked_count += network_.is_connected(node_id) && !is_excluded ? 1 : 0;
-    }
+  for (const NodeId node_id : network_.get_connected_nodes()) {
+    const pb::NodeEntry* node = find_node(node_id);
+    // A sequencer with direct links is a better leader than one that needs a relay.
+    const bool is_excluded =
+        description_.role() == pb::NODE_ROLE_SEQUENCER && network_.is_relayed(node_id);
+    linked_count += node != nullptr && node->description().role() == role && !is_excluded ? 1 : 0;
   }
-  return linked_count >= std::min(count_min, registered_count) && 2 * linked_count >= alive_count;
-}
-
-void ClusterClient::receive_map(NodeId sender_id, pb::ClusterMap&& map) {
-  const std::pair position(map.term(), map.sequence());
-  const std::pair current_position(map_.term(), map_.sequence());
-  if (position > current_position) {
-    install_map(sender_id, std::move(map));
-    return;
-  }
-  const auto controller = leaders_.find(kControllerPartitionId);
-  if (controller == leaders_.end() || controller->second != Leader{Term{map.term()}, sender_id}) {
-    return;
-  }
-  if (position == current_position) {
-    unconfirmed_map_.reset();
-    return;
-  }
-  // The sender is deposed, or all disks were rolled back. Only a majority can tell which.
-  if (!std::exchange(unconfirmed_map_, std::move(map))) {
-    confirm_controller([this, sender_id,
-                        count = ++map_confirmation_count_](const Result<void>& confirmed) {
-      if (count != map_confirmation_count_) {
-        return;
-      }
-      if (auto older_map = std::exchange(unconfirmed_map_, std::nullopt); older_map && confirmed) {
-        install_map(sender_id, std::move(*older_map));
-      }
-    });
-  }
-}
-
-void ClusterClient::retain_map_state(Term controller_term) {
-  if (get_generation(controller_term) > get_generation({map_.term()})) {
-    retained_state_.add_map(map_);
-  }
-}
-
-void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
-  unconfirmed_map_.reset();
-  retain_map_state({map.term()});
-  retained_state_.drop_saved_state(map);
-  const pb::ClusterMap previous_map = std::exchange(map_, std::move(map));
-  if (const auto controller = leaders_.find(kControllerPartitionId); controller != leaders_.end()) {
-    retain_map_state(controller->second.term);
-  }
-  for (const pb::NodeEntry& node : previous_map.nodes()) {
-    if (const NodeId node_id{node.description().node_id()};
-        find_node(node_id) == nullptr && !is_controller(node_id)) {
-      network_.stop_connecting(node_id);
-    }
-  }
-  for (const auto role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_SIMULATOR, pb::NODE_ROLE_ROUTER}) {
-    neighborhoods_.at(role) = Neighborhoods(map_, role);
-  }
-  std::vector<NodeId> sequencer_ids;
-  for (const pb::NodeEntry& node : map_.nodes()) {
-    const NodeId node_id{node.description().node_id()};
-    if (node.description().role() == pb::NODE_ROLE_SEQUENCER) {
-      sequencer_ids.push_back(node_id);
-    }
-  }
-  connect_nodes(map_);
-  network_.set_relays(std::move(sequencer_ids));
-  if (description_.role() == pb::NODE_ROLE_SEQUENCER && sender_id != network_.get_node_id()) {
-    forward_map();
-  }
-  for (ClusterObserver* observer : observers_) {
-    observer->on_map_changed();
-  }
-  if (holds_ticks() && !retained_state_.has_plans() && rollback_detector_.add_map(map_)) {
-    spdlog::warn(
-        "the sequencers' disks were rolled back to before a forced recovery; discarding all "
-        "replicas and views");
-    discard_derived_state();
-  }
-}
-
-void ClusterClient::connect_nodes(const pb::ClusterMap& map) {
-  for (const pb::NodeEntry& node : map.nodes()) {
-    if (const NodeId node_id{node.description().node_id()};
-        !is_controller(node_id) && should_dial(node_id, node.description().role())) {
-      network_.connect(node_id, node.description().peer_address());
-    }
-  }
-}
-
-void ClusterClient::forward_map() {
-  for (const pb::NodeEntry& node : map_.nodes()) {
-    const NodeId node_id{node.description().node_id()};
-    if (!node.is_alive() && network_.is_connected(node_id)) {
-      send_map(node_id);
-    }
-  }
-}
-
-void ClusterClient::send_map(NodeId node_id) {
-  pb::ClusterMessage message;
-  *message.mutable_map() = map_;
-  // They may have been established since, and must then not be created again.
-  message.mutable_map()->clear_pending_partitions();
-  network_.send(node_id, Channel::kCluster, message);
+  return linked_count >= std::min(count_min, registered_count) &&
+         2 * linked_count >= links_.count_expected_links(role);
 }
 
 void ClusterClient::record_process_start(NodeId node_id,
@@ -664,19 +587,6 @@ void ClusterClient::notify_leader_changed(PartitionId partition_id) {
   for (ClusterObserver* observer : observers_) {
     observer->on_leader_changed(partition_id);
   }
-}
-
-bool ClusterClient::is_controller(NodeId node_id) const {
-  return std::ranges::find(controllers_, node_id, &ControllerAddress::node_id) !=
-         controllers_.end();
-}
-
-bool ClusterClient::should_dial(NodeId node_id, pb::NodeRole role) const {
-  // Controller hosts sort first, because their addresses are known without a map.
-  const NodeId own_id{description_.node_id()};
-  return needs_link(description_.role(), role) &&
-         std::tuple(description_.role(), !is_controller(own_id), own_id) >
-             std::tuple(role, !is_controller(node_id), node_id);
 }
 
 }  // namespace tickarena

@@ -9,7 +9,9 @@
 
 #include "base/cluster_history.hpp"
 #include "cluster/controller_requests.hpp"
-#include "cluster/neighborhood.hpp"
+#include "cluster/link_planner.hpp"
+#include "cluster/map_offers.hpp"
+#include "cluster/map_sender.hpp"
 #include "cluster/process_load_meter.hpp"
 #include "cluster/retained_map_state.hpp"
 #include "cluster/rollback_detector.hpp"
@@ -18,12 +20,6 @@
 #include "proto/cluster.pb.h"
 
 namespace tickarena {
-
-/// A sequencer node that hosts the controller's log, from static configuration.
-struct ControllerAddress {
-  NodeId node_id;
-  std::string peer_address;
-};
 
 class ClusterObserver {
  public:
@@ -47,8 +43,8 @@ class ClusterObserver {
 /// Every node's view of the cluster. Registers the node with the controller, keeps the newest
 /// cluster map, opens the links that the node's role needs, and tracks partition leaders.
 ///
-/// Every node is linked to every sequencer, and every router to every simulator and router.
-/// Leaders announce themselves on those links, so failover does not involve the controller.
+/// Leaders announce themselves on their links, so failover does not involve the controller. With a
+/// sparse map, a role must call use_partition() and use_node() for the links that it needs.
 class ClusterClient final : private PeerHandler, private Poller {
  public:
   using NodeRequestCallback = ControllerRequests::Callback;
@@ -64,33 +60,37 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Empty until the first map arrives. Nodes and partitions are in ascending order of id.
   [[nodiscard]] const pb::ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const std::vector<ControllerAddress>& get_controllers() const {
-    return controllers_;
+    return links_.get_controllers();
   }
   /// Returns the controller hosts and the sequencers in the map.
   [[nodiscard]] std::set<NodeId> get_sequencer_ids() const;
   /// Says that the controller has no leader, and which of its hosts this node does not reach.
   [[nodiscard]] std::string describe_controller_outage() const;
-  /// Of the gateways, simulators or routers in the map.
+  /// Of the nodes of `role` in the map.
   [[nodiscard]] const Neighborhoods& get_neighborhoods(pb::NodeRole role) const {
-    return neighborhoods_.at(role);
+    return links_.get_neighborhoods(role);
   }
   [[nodiscard]] const pb::NodeEntry* find_node(NodeId node_id) const;
   [[nodiscard]] const pb::PartitionEntry* find_partition(PartitionId partition_id) const;
   /// Returns the connected node that announced leadership of `partition_id` in the highest known
   /// term and has not resigned.
   [[nodiscard]] std::optional<NodeId> find_leader(PartitionId partition_id) const;
-  /// Returns the highest announced term of `partition_id`, or 0.
-  [[nodiscard]] Term get_leader_term(PartitionId partition_id) const {
-    return leaders_.contains(partition_id) ? leaders_.at(partition_id).term : Term{};
-  }
+  /// As find_leader(), or else the leader in a sparse map, unless this node fails to reach it.
+  [[nodiscard]] std::optional<NodeId> find_known_leader(PartitionId partition_id) const;
+  /// Returns the term of find_known_leader(), or else the highest announced one, or 0.
+  [[nodiscard]] Term get_leader_term(PartitionId partition_id) const;
   /// Returns a lower bound, on the local clock, of the start of the leader's process.
   [[nodiscard]] Instant get_leader_start_time(PartitionId partition_id) const;
   /// Returns true if `node_id` is this node or has an open link to it.
   [[nodiscard]] bool is_linked(NodeId node_id) const {
     return node_id.value == description_.node_id() || network_.is_connected(node_id);
   }
-  /// Returns true if a linked sequencer reaches the simulator or router `node_id`. Unlike the map,
-  /// this stays current while the controller has no leader.
+  /// As is_linked(). Also true for a live node of a sparse map to which no link is expected.
+  [[nodiscard]] bool is_reachable(NodeId node_id) const;
+  /// Returns true if the controller has a leader and a map has arrived recently.
+  [[nodiscard]] bool is_map_current() const;
+  /// Returns true if a linked sequencer names `node_id` in its pb::ResponsiveNodes. Unlike the
+  /// map, this stays current while the controller has no leader.
   [[nodiscard]] bool is_reached_by_sequencer(NodeId node_id) const;
 
   /// Returns true if this node is stopping or an operator drains it.
@@ -98,13 +98,21 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// The same for a linked node. It learns of a stop even while the controller is down.
   [[nodiscard]] bool is_draining(NodeId node_id) const;
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
-  /// Returns true if this node is linked to half of the live nodes of `role`, and to `count_min` of
-  /// them unless the cluster has fewer.
+  /// Returns true if this node is linked to half of the live nodes of `role` that it needs, and to
+  /// `count_min` nodes of `role` unless the cluster has fewer.
   [[nodiscard]] bool reaches_role(pb::NodeRole role, size_t count_min) const;
   /// Fails, with the reason, unless this node is in service and can do all the work of its role.
   [[nodiscard]] Result<void> check_readiness() const;
+  /// Fails if most partitions lack a leader, or this node misses one that the controller reaches.
+  [[nodiscard]] Result<void> check_leaders() const;
   /// Returns this node's load as of its last report, which is at most 250 ms old.
   [[nodiscard]] const pb::NodeLoad& get_load() const { return load_; }
+
+  /// Keeps links to all members of `partition_id` for LinkPlanner::kLeaseDuration, so that
+  /// find_leader() knows its leader. Call it when work begins, and from add_load() while it lasts.
+  void use_partition(PartitionId partition_id) { links_.use_partition(partition_id); }
+  /// The same for one node.
+  void use_node(NodeId node_id) { links_.use_node(node_id); }
 
   /// Tells the linked nodes and the controller that this process is about to exit.
   void announce_stop();
@@ -116,7 +124,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Succeeds once a majority has confirmed the controller's leader, whose earlier maps have then
   /// arrived. `callback` may run during the call.
   void confirm_controller(NodeRequestCallback callback);
-  /// As confirm_controller(). On success, every node that get_map() shows as alive and without a
+  /// As confirm_controller(). On success, even a sparse map has the newest loads of all nodes.
+  void fetch_loads(NodeRequestCallback callback);
+  /// As fetch_loads(). On success, every node that get_map() shows as alive and without a
   /// problem has reported since this call.
   void collect_reports(NodeRequestCallback callback);
   /// For a partition that get_map() lacks, which may be outdated. Calls `callback` with kNotFound
@@ -130,7 +140,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Asks all linked nodes, this one included, whether a leader has announced the end of `term`.
   void request_term_end(PartitionId partition_id, Term term);
   /// Sends the controller's `map` to all nodes, this one included.
-  void publish_map(pb::ClusterMap map);
+  void publish_map(pb::ClusterMap map) { map_sender_.publish_map(std::move(map)); }
+  [[nodiscard]] MapSender& get_map_sender() { return map_sender_; }
 
  private:
   struct Leader {
@@ -165,32 +176,27 @@ class ClusterClient final : private PeerHandler, private Poller {
   [[nodiscard]] bool detect_rollback(NodeId node_id, const pb::LeaderAnnouncement& announcement);
   void send_message(NodeId node_id, pb::ClusterMessage message);
   void broadcast(pb::ClusterMessage message);
-  void send_confirmation_query(bool collects_reports, NodeRequestCallback callback);
+  void send_confirmation_query(const pb::PartitionQuery& query, NodeRequestCallback callback);
   void send_report(Instant now);
   void publish_responsive_nodes();
-  void add_impaired_links(pb::NodeLoad& load) const;
   /// Returns what keeps a node of any role from being ready, or an empty string.
   [[nodiscard]] std::string find_problem() const;
   void send_controller_request(pb::ControllerMessage message, NodeRequestCallback callback);
   /// Retains the state of `map_` if `controller_term` is of a later generation.
   void retain_map_state(Term controller_term);
   [[nodiscard]] bool holds_ticks() const;
+  /// Makes a delta in `message` a whole map, unless it applies to `map_`.
+  [[nodiscard]] Result<void> decode_map(NodeId sender_id, pb::ClusterMessage& message);
   void receive_map(NodeId sender_id, pb::ClusterMap&& map);
   void install_map(NodeId sender_id, pb::ClusterMap&& map);
-  /// Sends the map to the linked nodes that the controller does not reach. They still serve, and
-  /// would otherwise go on accepting revoked tokens and using outdated placements.
-  void forward_map();
-  void connect_nodes(const pb::ClusterMap& map);
-  void send_map(NodeId node_id);
+  void install_delta(pb::ClusterMap&& delta);
+  void handle_map_change();
   void record_announcement(NodeId node_id, const pb::LeaderAnnouncement& announcement);
   void notify_leader_changed(PartitionId partition_id);
-  [[nodiscard]] bool is_controller(NodeId node_id) const;
-  [[nodiscard]] bool should_dial(NodeId node_id, pb::NodeRole role) const;
 
   Environment& environment_;
   PeerNetwork& network_;
   pb::NodeDescription description_;
-  std::vector<ControllerAddress> controllers_;
   std::vector<ClusterObserver*> observers_;
   HistoryStore* history_store_ = nullptr;
   /// On a sequencer, the last one that it has broadcast.
@@ -200,10 +206,17 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// The controller's leader, if its history is not that of `history_store_`.
   std::optional<NodeId> foreign_controller_id_;
   pb::ClusterMap map_;
+  Instant map_time_{};
+  /// The node whose last map on its link is `map_`, so that its deltas apply to that.
+  std::optional<NodeId> map_source_id_;
+  /// The last sparse map on the link of each other controller host.
+  std::map<NodeId, pb::ClusterMap> delta_bases_;
+  MapSender map_sender_{network_, map_};
+  MapOffers map_offers_{map_};
+  LinkPlanner links_;
   /// The newest map of an announced leader whose maps precede `map_`, while it is being confirmed.
   std::optional<pb::ClusterMap> unconfirmed_map_;
   uint64_t map_confirmation_count_ = 0;
-  std::array<Neighborhoods, pb::NodeRole_ARRAYSIZE> neighborhoods_;
   std::map<PartitionId, Leader> leaders_;
   /// Of each node that has sent an announcement.
   std::map<NodeId, ProcessStart> process_starts_;

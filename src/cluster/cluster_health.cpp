@@ -31,6 +31,8 @@ bool has_redundant_link(const pb::ClusterMap& map, const pb::NodeEntry& node,
                         const pb::NodeEntry& peer) {
   const auto can_relay = [&](const pb::NodeEntry& relay) {
     return relay.description().role() == pb::NODE_ROLE_SEQUENCER && relay.is_alive() &&
+           (!map.is_sparse() ||
+            std::ranges::count(map.controller_node_ids(), relay.description().node_id()) > 0) &&
            &relay != &node && &relay != &peer && has_direct_link(node, relay) &&
            has_direct_link(peer, relay);
   };
@@ -41,6 +43,9 @@ bool has_redundant_link(const pb::ClusterMap& map, const pb::NodeEntry& node,
 
 /// Returns a live node in service that `node` does not reach redundantly, or null.
 const pb::NodeEntry* find_cut_peer(const pb::ClusterMap& map, const pb::NodeEntry& node) {
+  if (node.load().unlinked_node_ids().empty() && node.load().relayed_node_ids().empty()) {
+    return nullptr;
+  }
   const auto peer = std::ranges::find_if(map.nodes(), [&](const pb::NodeEntry& other) {
     return other.is_alive() && !has_redundant_link(map, node, other) &&
            (!other.is_drain_requested() ||
@@ -157,10 +162,10 @@ std::vector<std::string> find_cluster_problems(const ClusterClient& cluster) {
                                           : std::vector{cluster.describe_controller_outage()};
   std::map<std::set<uint32_t>, std::vector<uint32_t>> leaderless_ids;
   for (const pb::PartitionEntry& partition : cluster.get_map().partitions()) {
-    if (!cluster.find_leader({partition.partition_id()})) {
+    if (!cluster.find_known_leader({partition.partition_id()})) {
       std::set<uint32_t> missing_ids(partition.desired_node_ids().begin(),
                                      partition.desired_node_ids().end());
-      std::erase_if(missing_ids, [&](uint32_t node_id) { return cluster.is_linked({node_id}); });
+      std::erase_if(missing_ids, [&](uint32_t node_id) { return cluster.is_reachable({node_id}); });
       leaderless_ids[missing_ids].push_back(partition.partition_id());
     }
   }

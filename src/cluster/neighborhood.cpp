@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <vector>
+#include <map>
 
 #include "base/random.hpp"
 #include "proto/cluster.pb.h"
@@ -41,16 +41,24 @@ std::vector<NodeId> interleave_zones(const pb::ClusterMap& map, pb::NodeRole rol
 
 }  // namespace
 
-Neighborhoods::Neighborhoods(const pb::ClusterMap& map, pb::NodeRole role) {
-  const std::vector<NodeId> node_ids = interleave_zones(map, role);
+void Neighborhoods::update(const pb::ClusterMap& map, pb::NodeRole role) {
+  std::vector<NodeId> node_ids = interleave_zones(map, role);
   const auto node_count = static_cast<double>(node_ids.size());
-  for (size_t index = 0; index < node_ids.size(); ++index) {
-    node_positions_[node_ids[index]] = (static_cast<double>(index) + 0.5) / node_count;
+  if (node_ids != node_ids_) {
+    node_ids_ = std::move(node_ids);
+    std::vector<std::pair<NodeId, double>> positions;
+    positions.reserve(node_ids_.size());
+    for (size_t index = 0; index < node_ids_.size(); ++index) {
+      positions.emplace_back(node_ids_[index], (static_cast<double>(index) + 0.5) / node_count);
+    }
+    node_positions_ = {positions.begin(), positions.end()};
   }
+  partition_arcs_.clear();
   double total_weight = 0;
   for (const pb::PartitionEntry& partition : map.partitions()) {
     const double weight = kPartitionBaseWeight + partition.load().arena_count();
-    partition_arcs_[{partition.partition_id()}] = {total_weight, weight};
+    partition_arcs_.emplace_hint(partition_arcs_.end(), PartitionId{partition.partition_id()},
+                                 Arc{total_weight, weight});
     total_weight += weight;
   }
   for (auto& [partition_id, arc] : partition_arcs_) {
@@ -58,6 +66,34 @@ Neighborhoods::Neighborhoods(const pb::ClusterMap& map, pb::NodeRole role) {
   }
   width_ = std::max(kNodeCountMin / std::max(node_count, 1.0),
                     kPartitionCountMin / std::max(map.partitions_size(), 1));
+}
+
+Neighborhoods::Extent Neighborhoods::get_extent(PartitionId partition_id) const {
+  const auto arc = partition_arcs_.find(partition_id);
+  if (arc == partition_arcs_.end()) {
+    return {};
+  }
+  return {arc->second.start + arc->second.length / 2,
+          static_cast<size_t>(
+              std::ceil((arc->second.length + width_) * static_cast<double>(node_ids_.size())))};
+}
+
+double Neighborhoods::get_position(NodeId node_id) const {
+  const auto position = node_positions_.find(node_id);
+  return position == node_positions_.end() ? 0 : position->second;
+}
+
+void Neighborhoods::visit_nearest(double position, const std::function<bool(NodeId)>& visit) const {
+  const int64_t node_count = std::ssize(node_ids_);
+  const double scaled_position = position * static_cast<double>(node_count);
+  const auto nearest_index = static_cast<int64_t>(scaled_position);
+  const int64_t direction = scaled_position - std::floor(scaled_position) < 0.5 ? -1 : 1;
+  for (int64_t rank = 0; rank < node_count; ++rank) {
+    const int64_t offset = direction * (rank % 2 == 1 ? (rank + 1) / 2 : -rank / 2);
+    if (!visit(node_ids_[(nearest_index + offset + node_count) % node_count])) {
+      return;
+    }
+  }
 }
 
 bool Neighborhoods::has_node(ArenaId arena_id, NodeId node_id) const {

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
+#include <functional>
+#include <vector>
 
 #include "base/ids.hpp"
 
@@ -27,10 +29,26 @@ class Neighborhoods {
   /// Every node is in every neighborhood.
   Neighborhoods() = default;
   /// Dead nodes keep their positions, so that a failure moves no other node's arenas.
-  Neighborhoods(const pb::ClusterMap& map, pb::NodeRole role);
+  Neighborhoods(const pb::ClusterMap& map, pb::NodeRole role) { update(map, role); }
+  void update(const pb::ClusterMap& map, pb::NodeRole role);
 
   /// Also true for a node or partition that the map did not have.
   [[nodiscard]] bool has_node(ArenaId arena_id, NodeId node_id) const;
+
+  /// The union of the neighborhoods of a partition's arenas.
+  struct Extent {
+    /// Of its center.
+    double position = 0;
+    size_t node_count = 0;
+  };
+
+  [[nodiscard]] Extent get_extent(PartitionId partition_id) const;
+  /// Returns 0 for a node that the map did not have.
+  [[nodiscard]] double get_position(NodeId node_id) const;
+  /// In ring order.
+  [[nodiscard]] const std::vector<NodeId>& get_node_ids() const { return node_ids_; }
+  /// Calls `visit` for the nodes in order of distance from `position`, until it returns false.
+  void visit_nearest(double position, const std::function<bool(NodeId)>& visit) const;
 
  private:
   /// Positions and lengths are fractions of the ring.
@@ -39,8 +57,9 @@ class Neighborhoods {
     double length = 0;
   };
 
-  std::map<PartitionId, Arc> partition_arcs_;
-  std::map<NodeId, double> node_positions_;
+  boost::container::flat_map<PartitionId, Arc> partition_arcs_;
+  boost::container::flat_map<NodeId, double> node_positions_;
+  std::vector<NodeId> node_ids_;
   double width_ = 1;
 };
 

@@ -31,7 +31,7 @@ inline constexpr float kSequencerUtilizationMax = 0.6F;
 [[nodiscard]] inline Result<void> check_sequencer_capacity(const ClusterClient& cluster,
                                                            PartitionId partition_id) {
   const pb::NodeEntry* leader =
-      cluster.find_node(cluster.find_leader(partition_id).value_or(NodeId{}));
+      cluster.find_node(cluster.find_known_leader(partition_id).value_or(NodeId{}));
   return leader == nullptr || !cluster.find_leader(kControllerPartitionId)
              ? Result<void>()
              : check_sequencer_capacity(*leader);

@@ -36,6 +36,12 @@ constexpr Duration kDirectDelayExcessMax = 2 * kLinkCheckInterval;
 
 constexpr Duration kRetryDelayMin = 10ms;
 constexpr Duration kRetryDelayMax = 200ms;
+/// Toward a peer that is known to be down.
+constexpr Duration kDownRetryDelayMax = 3s;
+/// A peer's dial counts as crossing this node's link if it arrives within this time of its opening.
+constexpr Duration kCrossingDialDuration = 200ms;
+/// A link is unused after this many checks without a dialer or a message of a data channel.
+constexpr int kUnusedCheckCount = 100;
 constexpr Duration kWarningInterval = 1s;
 /// Nodes start in any order, so a peer is reported only after it has been unreachable for a while.
 constexpr Duration kDialWarningDelay = 1s;
@@ -69,6 +75,9 @@ struct Link {
   int unanswered_check_count = 0;
   /// A message was sent or received after the last probe.
   bool is_in_use = false;
+  int unused_check_count = 0;
+  /// As of the peer's last probe.
+  bool is_unused_by_peer = false;
   /// `stream_id` names a tunnel of PeerRelay.
   bool is_relayed = false;
   Instant opened_at{};
@@ -85,12 +94,20 @@ struct Link {
 struct Dialer {
   bool is_enabled = true;
   std::string address;
-  /// kNever while a stream exists.
+  bool is_peer_down = false;
+  /// Of the current attempt, or of the link that it opened.
+  std::optional<StreamId> stream_id;
   Instant next_attempt_time;
   Duration retry_delay = kRetryDelayMin;
   /// kNever unless the last attempt failed.
   Instant next_warning_time = kNever;
 };
+
+/// Returns false for the channels that have periodic messages even on an unused link.
+bool is_data_channel(Channel channel) {
+  return channel != Channel::kCluster && channel != Channel::kController &&
+         channel != Channel::kConsensus;
+}
 
 }  // namespace
 
@@ -111,13 +128,21 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     return environment_.listen(address, stream_options_, *this);
   }
 
-  void connect(NodeId node_id, const std::string& address) {
-    if (node_id != identity_.node_id) {
-      dialers_[node_id].address = address;
-      dialers_[node_id].is_enabled = true;
-      next_dial_time_ = {};
+  void connect(NodeId node_id, const std::string& address, bool is_peer_down) {
+    if (node_id == identity_.node_id) {
+      return;
     }
+    Dialer& dialer = dialers_[node_id];
+    if (std::exchange(dialer.is_peer_down, is_peer_down) && !is_peer_down) {
+      dialer.next_attempt_time = {};
+      dialer.retry_delay = kRetryDelayMin;
+    }
+    dialer.address = address;
+    dialer.is_enabled = true;
+    next_dial_time_ = {};
   }
+
+  void set_closes_unused_links(bool closes) { closes_unused_links_ = closes; }
 
   void stop_connecting(NodeId node_id) {
     if (const auto dialer = dialers_.find(node_id); dialer != dialers_.end()) {
@@ -152,7 +177,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     if (link == nullptr || !check_send_queue(*link, lane)) {
       return;
     }
-    link->is_in_use = true;
+    record_use(*link, channel);
     if (lane == Lane::kLive) {
       append_frame(link->send_queue.get_live_tail());
     } else {
@@ -182,7 +207,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   void fail_link(Link& link, std::string_view cause) {
-    if (std::exchange(link.has_failed, true)) {
+    if (link.has_failed) {
       return;
     }
     const Instant now = environment_.get_time();
@@ -192,6 +217,11 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       next_warning_time_ = now + kWarningInterval;
       spdlog::warn("closing the link to node_id={}: {}", link.node_id, cause);
     }
+    close_link(link);
+  }
+
+  void close_link(Link& link) {
+    link.has_failed = true;
     link.is_relayed ? relay_.close(link.stream_id) : environment_.close(link.stream_id);
     environment_.post(
         [this, stream_id = link.stream_id] { remove_link(stream_id, CloseReason::kFailed); });
@@ -272,14 +302,41 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
           symptoms[link.node_id] = PeerRelay::Symptom::kSilentLink;
         }
         probe_link_if_due(link);
+        close_link_if_unused(link);
       }
     }
+    std::erase_if(dialers_, [](const auto& entry) {
+      return !entry.second.is_enabled && !entry.second.stream_id;
+    });
     for (const auto& [node_id, dialer] : dialers_) {
-      if (dialer.is_enabled && !open_links_.contains(node_id)) {
+      if (!dialer.is_enabled) {
+        continue;
+      }
+      if (Link* link = find_open_link(node_id)) {
+        link->unused_check_count = 0;
+      } else if (!dialer.is_peer_down) {
         symptoms[node_id] = PeerRelay::Symptom::kNoLink;
       }
     }
-    relay_.check_peers(symptoms);
+    relay_.check_peers(symptoms, environment_.get_time());
+  }
+
+  static void record_use(Link& link, Channel channel) {
+    link.is_in_use = true;
+    if (is_data_channel(channel)) {
+      link.unused_check_count = 0;
+    }
+  }
+
+  void close_link_if_unused(Link& link) {
+    if (!closes_unused_links_) {
+      link.unused_check_count = 0;
+    } else if (link.unused_check_count < kUnusedCheckCount) {
+      ++link.unused_check_count;
+    } else if (link.is_unused_by_peer && !link.has_failed) {
+      record_coverage("peer.unused_link_closed");
+      close_link(link);
+    }
   }
 
   void probe_link_if_due(Link& link) {
@@ -327,20 +384,34 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   void dial_peers(Instant now) {
     next_dial_time_ = kNever;
     for (auto& [node_id, dialer] : dialers_) {
-      if (!dialer.is_enabled) {
+      const Link* link = find_open_link(node_id);
+      if (!dialer.is_enabled || dialer.stream_id || (link != nullptr && !link->is_relayed)) {
         continue;
       }
-      if (const Link* link = find_open_link(node_id); link != nullptr && link->is_relayed) {
+      if (link != nullptr) {
         dialer.next_attempt_time =
             std::max(dialer.next_attempt_time, link->opened_at + kRelayHoldTime);
       }
-      if (dialer.next_attempt_time <= now) {
-        dialer.next_attempt_time = kNever;
-        const StreamId stream_id = environment_.connect(dialer.address, stream_options_, *this);
-        links_[stream_id] = {.stream_id = stream_id, .node_id = node_id, .is_dialed = true};
+      if (dialer.next_attempt_time <= now && is_accepting(node_id)) {
+        dialer.next_attempt_time = now + kRetryDelayMax;
       }
-      next_dial_time_ = std::min(next_dial_time_, dialer.next_attempt_time);
+      if (dialer.next_attempt_time <= now) {
+        const StreamId stream_id = environment_.connect(dialer.address, stream_options_, *this);
+        dialer.stream_id = stream_id;
+        links_[stream_id] = {.stream_id = stream_id, .node_id = node_id, .is_dialed = true};
+      } else {
+        next_dial_time_ = std::min(next_dial_time_, dialer.next_attempt_time);
+      }
     }
+  }
+
+  /// Returns true if a dial of `node_id` is about to open a link.
+  [[nodiscard]] bool is_accepting(NodeId node_id) const {
+    return std::ranges::any_of(links_, [&](const auto& entry) {
+      const Link& link = entry.second;
+      return link.node_id == node_id && link.state == Link::State::kAwaitingProbeReply &&
+             !link.is_relayed && !link.has_failed;
+    });
   }
 
   void report_dial_problem(const Link& link) {
@@ -368,21 +439,24 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     }
     Link& link = entry.mapped();
     std::erase(links_to_flush_, &link);
-    if (link.is_dialed) {
-      Dialer& dialer = dialers_.at(link.node_id);
-      dialer.next_attempt_time = environment_.get_time() +
-                                 random_.draw_duration(dialer.retry_delay / 2, dialer.retry_delay);
-      dialer.retry_delay = std::min(2 * dialer.retry_delay, kRetryDelayMax);
+    if (const auto found = dialers_.find(link.node_id);
+        found != dialers_.end() && (link.is_dialed || link.state == Link::State::kOpen)) {
+      Dialer& dialer = found->second;
+      if (link.is_dialed) {
+        dialer.stream_id.reset();
+      }
+      dialer.next_attempt_time = environment_.get_time();
+      if (!link.is_relayed) {
+        dialer.next_attempt_time +=
+            random_.draw_duration(dialer.retry_delay / 2, dialer.retry_delay);
+        dialer.retry_delay = std::min(2 * dialer.retry_delay,
+                                      dialer.is_peer_down ? kDownRetryDelayMax : kRetryDelayMax);
+      }
       next_dial_time_ = std::min(next_dial_time_, dialer.next_attempt_time);
     }
     if (link.state == Link::State::kOpen) {
       spdlog::info("the link to node_id={} closed", link.node_id);
       open_links_.erase(link.node_id);
-      if (const auto dialer = dialers_.find(link.node_id);
-          link.is_relayed && dialer != dialers_.end() &&
-          dialer->second.next_attempt_time != kNever) {
-        next_dial_time_ = dialer->second.next_attempt_time = environment_.get_time();
-      }
       relay_.handle_disconnection(link.node_id);
       for (PeerHandler* handler : handlers_) {
         handler->on_peer_disconnected(link.node_id, reason);
@@ -398,9 +472,10 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       remove_link(old_link->stream_id,
                   has_restarted ? CloseReason::kClosedByPeer : CloseReason::kFailed);
     }
-    if (link.is_dialed) {
-      dialers_.at(link.node_id).retry_delay = kRetryDelayMin;
-      dialers_.at(link.node_id).next_warning_time = kNever;
+    if (const auto dialer = dialers_.find(link.node_id);
+        dialer != dialers_.end() && !link.is_relayed) {
+      dialer->second.retry_delay = kRetryDelayMin;
+      dialer->second.next_warning_time = kNever;
     }
     if (link.is_relayed) {
       record_coverage("peer.link_relayed");
@@ -437,16 +512,18 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       return receive_hello(link, frame.payload);
     }
     if (frame.type == FrameType::kProbe) {
+      link.is_unused_by_peer = (frame.channel & peer_wire::kUnusedLinkFlag) != 0;
       send_clock_reading(link, FrameType::kProbeReply, frame.payload);
     } else if (frame.type == FrameType::kProbeReply) {
       return receive_probe_reply(link, frame.payload);
     } else if (is_open && frame.type == FrameType::kRelay && !link.is_relayed) {
       return relay_.receive_packet(link.node_id, frame.payload);
     } else if (is_open && frame.type == FrameType::kMessage) {
-      link.is_in_use = true;
+      record_use(link, Channel{frame.channel});
       deliver_link_message(link, frame.channel, frame.payload);
     } else if (is_open && frame.type == FrameType::kBulkPart &&
                link.partial_bulk_message.size() < kMessageBytesMax) {
+      link.unused_check_count = 0;
       link.partial_bulk_message.append(frame.payload);
     } else if (is_open && frame.type == FrameType::kBulkEnd) {
       const Bytes message = std::exchange(link.partial_bulk_message, {}).append(frame.payload);
@@ -477,8 +554,37 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     link.node_id = hello->node_id;
     link.incarnation = hello->incarnation;
     link.state = Link::State::kAwaitingProbeReply;
-    send_clock_reading(link, FrameType::kProbe, {});
+    if (!link.is_dialed && !link.is_relayed) {
+      resolve_crossing_dials(link);
+    }
+    if (!link.has_failed) {
+      send_clock_reading(link, FrameType::kProbe, {});
+    }
     return {};
+  }
+
+  /// If both nodes dial at once, the stream of the higher id stays. The other one never opens,
+  /// because the node with the higher id answers no probe on it.
+  void resolve_crossing_dials(Link& accepted) {
+    const auto found = dialers_.find(accepted.node_id);
+    if (found == dialers_.end() || !found->second.stream_id) {
+      return;
+    }
+    Dialer& dialer = found->second;
+    const Instant now = environment_.get_time();
+    Link& dialed = links_.at(*dialer.stream_id);
+    const bool is_open = dialed.state == Link::State::kOpen;
+    if (dialed.has_failed || (is_open && (dialed.incarnation != accepted.incarnation ||
+                                          now > dialed.opened_at + kCrossingDialDuration))) {
+      return;
+    }
+    record_coverage("peer.dials_crossed");
+    if (identity_.node_id > accepted.node_id && dialed.state != Link::State::kConnecting) {
+      close_link(accepted);
+    } else if (!is_open) {
+      dialer.retry_delay = kRetryDelayMax;
+      close_link(dialed);
+    }
   }
 
   Result<void> authenticate_peer(const Link& link, NodeId claimed_id) {
@@ -529,8 +635,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   void deliver_link_message(const Link& link, uint8_t channel, ByteView message) {
-    if (!link.is_restricted || Channel{channel} == Channel::kCluster ||
-        Channel{channel} == Channel::kController || Channel{channel} == Channel::kConsensus) {
+    if (!link.is_restricted || !is_data_channel(Channel{channel})) {
       deliver_message(link.node_id, channel, message);
     }
   }
@@ -556,7 +661,9 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   void send_control_frame(Link& link, FrameType type, ByteView payload) {
-    peer_wire::append_frame(link.send_queue.get_live_tail(), {.type = type, .payload = payload});
+    const uint8_t flags =
+        link.unused_check_count >= kUnusedCheckCount ? peer_wire::kUnusedLinkFlag : 0;
+    peer_wire::append_frame(link.send_queue.get_live_tail(), {type, flags, payload});
     schedule_flush(link);
   }
 
@@ -579,6 +686,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   std::map<NodeId, Dialer> dialers_;
   /// Messages from this node to itself.
   Bytes local_frames_;
+  bool closes_unused_links_ = false;
   uint64_t check_count_ = 0;
   Instant next_check_time_{};
   Instant next_dial_time_ = kNever;
@@ -596,16 +704,20 @@ Result<void> PeerNetwork::listen(const std::string& address) {
   return implementation_->listen(address);
 }
 
-void PeerNetwork::connect(NodeId node_id, const std::string& address) {
-  implementation_->connect(node_id, address);
+void PeerNetwork::connect(NodeId node_id, const std::string& address, bool is_peer_down) {
+  implementation_->connect(node_id, address, is_peer_down);
+}
+
+void PeerNetwork::set_closes_unused_links(bool closes) {
+  implementation_->set_closes_unused_links(closes);
 }
 
 void PeerNetwork::stop_connecting(NodeId node_id) {
   implementation_->stop_connecting(node_id);
 }
 
-void PeerNetwork::set_relays(std::vector<NodeId> relay_ids) {
-  implementation_->get_relay().set_relays(std::move(relay_ids));
+void PeerNetwork::set_relays(std::vector<NodeId> relay_ids, std::vector<NodeId> probed_ids) {
+  implementation_->get_relay().set_relays(std::move(relay_ids), std::move(probed_ids));
 }
 
 void PeerNetwork::add_handler(Channel channel, PeerHandler& handler) {

@@ -71,14 +71,19 @@ class PeerNetwork {
   ~PeerNetwork();
 
   Result<void> listen(const std::string& address);
-  /// Keeps a link to `node_id` open from now on, reconnecting as needed. Exactly one node of a
-  /// pair calls this (ClusterClient decides which). A repeated call updates `address`.
-  void connect(NodeId node_id, const std::string& address);
+  /// Keeps a link to `node_id` open from now on, reconnecting as needed. One or both nodes of a
+  /// pair call this. A repeated call updates the arguments. With `is_peer_down`, dials back off to
+  /// 3 s and no relay is probed.
+  void connect(NodeId node_id, const std::string& address, bool is_peer_down = false);
   /// Undoes connect(). An open link stays open.
   void stop_connecting(NodeId node_id);
+  /// If both ends set this, a link closes after 5 s in which neither dials the other and it carries
+  /// only kCluster, kController and kConsensus.
+  void set_closes_unused_links(bool closes);
 
   /// Names the nodes through which links may pass, the local one included if it is one of them.
-  void set_relays(std::vector<NodeId> relay_ids);
+  /// This node opens tunnels only through `probed_ids`, unless that is empty.
+  void set_relays(std::vector<NodeId> relay_ids, std::vector<NodeId> probed_ids = {});
 
   /// Delivers messages of `channel` to `handler`. Each distinct handler also receives every link
   /// event once, in order of registration.

@@ -18,6 +18,8 @@ constexpr size_t kSilentLinkGraceCheckCount = 2;
 constexpr size_t kNoLinkGraceCheckCount = 10;
 /// A peer without a link is usually down, so it is probed less often.
 constexpr size_t kNoLinkChecksPerProbe = 5;
+/// So is a silent peer, after this many rounds.
+constexpr size_t kFastRoundCount = 4;
 constexpr size_t kRelaysPerProbeRound = 2;
 
 }  // namespace
@@ -30,7 +32,7 @@ bool PeerRelay::allows_tunnel(NodeId peer_id) const {
   return !is_operator_id(peer_id) && (!is_relay(peer_id) || !is_relay(node_id_));
 }
 
-void PeerRelay::check_peers(const std::map<NodeId, Symptom>& symptoms) {
+void PeerRelay::check_peers(const std::map<NodeId, Symptom>& symptoms, Instant now) {
   std::erase_if(suspects_, [&](const auto& entry) { return !symptoms.contains(entry.first); });
   for (const auto& [peer_id, symptom] : symptoms) {
     if (!allows_tunnel(peer_id)) {
@@ -38,15 +40,18 @@ void PeerRelay::check_peers(const std::map<NodeId, Symptom>& symptoms) {
     }
     Suspect& suspect = suspects_[peer_id];
     const bool has_link = symptom == Symptom::kSilentLink;
-    const size_t checks_per_probe = has_link ? 1 : kNoLinkChecksPerProbe;
+    const size_t checks_per_probe =
+        has_link && suspect.round_count < kFastRoundCount ? 1 : kNoLinkChecksPerProbe;
     ++suspect.check_count;
     if (!suspect.answering_relay_id) {
       if (suspect.check_count % checks_per_probe == 0) {
-        send_probes(peer_id, suspect.check_count / checks_per_probe);
+        send_probes(peer_id, ++suspect.round_count);
       }
     } else if (suspect.check_count >=
                (has_link ? kSilentLinkGraceCheckCount : kNoLinkGraceCheckCount)) {
-      open_tunnel({*suspect.answering_relay_id, peer_id});
+      if (tunnel_budget_.try_consume(now)) {
+        open_tunnel({*suspect.answering_relay_id, peer_id});
+      }
       suspect = {};
     }
   }
@@ -55,8 +60,8 @@ void PeerRelay::check_peers(const std::map<NodeId, Symptom>& symptoms) {
 void PeerRelay::send_probes(NodeId peer_id, size_t round) {
   // The offset spreads the tunnels of different pairs over the relays.
   const size_t offset = size_t{node_id_.value} + peer_id.value + round * kRelaysPerProbeRound;
-  for (size_t index = 0; index < std::min(kRelaysPerProbeRound, relay_ids_.size()); ++index) {
-    if (const NodeId relay_id = relay_ids_[(offset + index) % relay_ids_.size()];
+  for (size_t index = 0; index < std::min(kRelaysPerProbeRound, probed_ids_.size()); ++index) {
+    if (const NodeId relay_id = probed_ids_[(offset + index) % probed_ids_.size()];
         relay_id != peer_id) {
       send_packet({relay_id, peer_id}, {PacketType::kProbe});
     }

@@ -7,6 +7,7 @@
 
 #include "base/environment.hpp"
 #include "base/random.hpp"
+#include "base/token_bucket.hpp"
 
 namespace tickarena {
 
@@ -37,10 +38,14 @@ class PeerRelay {
         handler_(handler),
         send_packet_(std::move(send_packet)) {}
 
-  void set_relays(std::vector<NodeId> relay_ids) { relay_ids_ = std::move(relay_ids); }
+  /// See PeerNetwork::set_relays().
+  void set_relays(std::vector<NodeId> relay_ids, std::vector<NodeId> probed_ids) {
+    relay_ids_ = std::move(relay_ids);
+    probed_ids_ = probed_ids.empty() ? relay_ids_ : std::move(probed_ids);
+  }
   /// Call it at every link check. Probes the peers in `symptoms` and opens the tunnels that are
   /// due.
-  void check_peers(const std::map<NodeId, Symptom>& symptoms);
+  void check_peers(const std::map<NodeId, Symptom>& symptoms, Instant now);
   /// Handles a packet from the direct link to `sender_id`.
   Result<void> receive_packet(NodeId sender_id, ByteView bytes);
   /// Ends the tunnels through `relay_id`, whose direct link closed.
@@ -80,6 +85,7 @@ class PeerRelay {
   struct Suspect {
     /// Since the first symptom or, once there is one, since the first probe reply.
     size_t check_count = 0;
+    size_t round_count = 0;
     std::optional<NodeId> answering_relay_id;
   };
 
@@ -101,6 +107,10 @@ class PeerRelay {
   StreamHandler& handler_;
   PacketSender send_packet_;
   std::vector<NodeId> relay_ids_;
+  std::vector<NodeId> probed_ids_;
+  /// Overload can look like a cut, and tunnels would then add to it. The capacity covers one cut
+  /// from all peers.
+  TokenBucket tunnel_budget_{/*tokens_per_s=*/4, /*capacity=*/64};
   /// Both ends use the same random id.
   std::map<StreamId, Tunnel> tunnels_;
   std::map<NodeId, Suspect> suspects_;

@@ -16,6 +16,8 @@ namespace tickarena::peer_wire {
 
 inline constexpr uint16_t kVersion = 5;
 inline constexpr size_t kHeaderSize = 6;
+/// In the channel byte of a kProbe: the sender has no use for the link.
+inline constexpr uint8_t kUnusedLinkFlag = 1;
 
 enum class FrameType : uint8_t {
   kHello = 1,

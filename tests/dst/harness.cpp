@@ -24,13 +24,25 @@ Obstacle add_situation(std::string_view situation, const Obstacle& obstacle) {
   return obstacle ? Obstacle(fmt::format("{}, {}", situation, *obstacle)) : std::nullopt;
 }
 
+/// A quarter of the runs have sparse maps. In another quarter, an added node makes them sparse.
+ClusterShape select_map_mode(uint64_t seed, ClusterShape shape) {
+  size_t& count_max = shape.resources.controller_options.dense_node_count_max;
+  if (const uint64_t mode = mix_bits(mix_bits(seed) + 1) % 4; mode == 0) {
+    count_max = 0;
+  } else if (mode == 1) {
+    count_max =
+        shape.sequencer_count + shape.simulator_count + shape.router_count + shape.gateway_count;
+  }
+  return shape;
+}
+
 }  // namespace
 
 Harness::Harness(uint64_t seed, bool needs_small_segments, bool may_force_recovery)
     : simulation(draw_simulation_options(seed)), cluster(simulation, [&] {
         ClusterShape shape = draw_cluster_shape(random, needs_small_segments);
         draw_object_store(seed, may_force_recovery, shape);
-        return shape;
+        return select_map_mode(seed, shape);
       }()) {
   set_coverage_observer([this](std::string_view name) {
     spdlog::debug("branch {}", name);

@@ -14,13 +14,14 @@ void write_partition_metrics(const ClusterClient& cluster, MetricWriter& writer)
   writer.add_gauge(
       {"partitions_without_leader", "Partitions of which this node reaches no leader."},
       std::ranges::count_if(partitions, [&](const pb::PartitionEntry& partition) {
-        return !cluster.find_leader({partition.partition_id()});
+        return !cluster.find_known_leader({partition.partition_id()});
       }));
   writer.add_gauge(
       {"partitions_with_unreachable_member", "Partitions with a member that has no link here."},
       std::ranges::count_if(partitions, [&](const pb::PartitionEntry& partition) {
-        return !std::ranges::all_of(get_member_ids(cluster, partition),
-                                    [&](uint32_t node_id) { return cluster.is_linked({node_id}); });
+        return !std::ranges::all_of(get_member_ids(cluster, partition), [&](uint32_t node_id) {
+          return cluster.is_reachable({node_id});
+        });
       }));
   writer.add_gauge({"controller_has_leader", "1 if this node reaches the controller's leader."},
                    cluster.find_leader(kControllerPartitionId) ? 1 : 0);

@@ -75,7 +75,7 @@ bool NodeLifecycle::has_work_to_hand_over() const {
   const size_t required_count = own.role() == pb::NODE_ROLE_SIMULATOR ? limits::kReplicaCount : 1;
   // While the whole cluster stops, the map is out of date and no partition has a leader.
   const bool has_leader = std::ranges::any_of(map.partitions(), [&](const auto& partition) {
-    return cluster_.find_leader({partition.partition_id()}).has_value();
+    return cluster_.find_known_leader({partition.partition_id()}).has_value();
   });
   return load.replica_count() + load.viewer_count() + load.session_count() > 0 && has_leader &&
          count_nodes_in_service(map, own.role(), {own.node_id()}) >= required_count;

@@ -53,7 +53,7 @@ Result<std::string> OperatorService::declare_lost(const pb::DeclareLostRequest& 
       return make_error(ErrorCode::kNotFound, "node_id={} is not a sequencer of the cluster",
                         node_id);
     }
-    if (cluster_.is_linked(node_id)) {
+    if (cluster_.is_map_current() ? cluster_.is_reachable(node_id) : cluster_.is_linked(node_id)) {
       return make_error(ErrorCode::kInvalidArgument, "node_id={} is running and reachable",
                         node_id);
     }
@@ -91,6 +91,7 @@ Instant OperatorService::poll() {
     request.mutable_declare_lost()->add_node_ids(node_id.value);
   }
   for (const NodeId node_id : cluster_.get_sequencer_ids()) {
+    cluster_.use_node(node_id);
     if (network_.is_connected(node_id)) {
       network_.send(node_id, Channel::kOperator, request);
     }

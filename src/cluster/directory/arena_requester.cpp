@@ -56,7 +56,7 @@ void ArenaRequester::add_request(PartitionId partition_id, Pending pending) {
 PartitionId ArenaRequester::get_next_home(OwnerSlot slot, PartitionId refusing_id) const {
   for (PartitionId home_id = refusing_id; home_id.value > 1;) {
     home_id = get_home_partition(slot, home_id.value - 1);
-    if (cluster_.find_leader(home_id)) {
+    if (cluster_.find_known_leader(home_id)) {
       return home_id;
     }
   }
@@ -64,6 +64,7 @@ PartitionId ArenaRequester::get_next_home(OwnerSlot slot, PartitionId refusing_i
 }
 
 void ArenaRequester::send_to_leader(Pending& pending) {
+  cluster_.use_partition({pending.request.partition_id()});
   pending.node_id = cluster_.find_leader(PartitionId{pending.request.partition_id()});
   if (pending.node_id) {
     ++pending.sent_count;
@@ -111,6 +112,12 @@ void ArenaRequester::on_leader_changed(PartitionId partition_id) {
     if (pending.request.partition_id() == partition_id.value) {
       send_to_leader(pending);
     }
+  }
+}
+
+void ArenaRequester::add_load(pb::NodeReport& /*report*/) {
+  for (const auto& [request_id, pending] : pending_) {
+    cluster_.use_partition({pending.request.partition_id()});
   }
 }
 

@@ -45,6 +45,7 @@ class ArenaRequester final : private PeerHandler, private ClusterObserver, priva
 
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
   void on_leader_changed(PartitionId partition_id) override;
+  void add_load(pb::NodeReport& report) override;
   Instant poll() override;
 
   void add_request(PartitionId partition_id, Pending pending);

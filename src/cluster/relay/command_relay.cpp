@@ -1,5 +1,7 @@
 #include "cluster/relay/command_relay.hpp"
 
+#include <boost/container/flat_set.hpp>
+
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "base/metrics.hpp"
@@ -270,6 +272,7 @@ void CommandRelay::throttle_client(Client& client) {
 void CommandRelay::send_open_request(Client& client) {
   const std::optional<NodeId> leader_id = leader_ids_[get_partition_id(client.get_arena_id())];
   if (!leader_id) {
+    links_.use_partitions({get_partition_id(client.get_arena_id())});
     if (client.open_request.is_join()) {
       end_epoch(client, ErrorCode::kNoQuorum);
     }
@@ -428,8 +431,12 @@ void CommandRelay::check_clients(Instant now) {
   });
   const std::shared_ptr<const RevocationSet> revocations = authority_.get_revocations();
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
+  boost::container::flat_set<PartitionId> partition_ids;
   for (auto entry = clients_.begin(); entry != clients_.end();) {
     Client& client = *(entry++)->second;
+    if (!client.token.empty()) {
+      partition_ids.insert(get_partition_id(client.get_arena_id()));
+    }
     if (std::exchange(client.is_throttled, false)) {
       transport_.set_reading(client.stream_id, true);
     }
@@ -444,6 +451,9 @@ void CommandRelay::check_clients(Instant now) {
     } else if (client.phase == Phase::kOpen) {
       transport_.ping_if_silent(client.stream_id);
     }
+  }
+  if (!partition_ids.empty()) {
+    links_.use_partitions({partition_ids.begin(), partition_ids.end()});
   }
 }
 

@@ -49,6 +49,14 @@ size_t SessionLinks::add_relay(Environment& environment, CommandRelay& relay) {
   return relays_.size() - 1;
 }
 
+void SessionLinks::use_partitions(std::vector<PartitionId> partition_ids) {
+  environment_.post([this, partition_ids = std::move(partition_ids)] {
+    for (const PartitionId partition_id : partition_ids) {
+      cluster_.use_partition(partition_id);
+    }
+  });
+}
+
 Instant SessionLinks::poll() {
   Instant deadline = batcher_.flush();
   for (size_t index = 0; index < relays_.size(); ++index) {

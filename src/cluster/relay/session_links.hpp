@@ -38,10 +38,12 @@ class SessionLinks final : private PeerHandler, private ClusterObserver, private
   /// get_relay_count(). No loop may be running yet.
   size_t add_relay(Environment& environment, CommandRelay& relay);
 
-  // These three may be called on any relay's loop.
+  // These may be called on any relay's loop.
   [[nodiscard]] size_t get_relay_count() const { return relays_.size(); }
   [[nodiscard]] UsageLimiter& get_limiter() { return limiter_; }
   [[nodiscard]] SessionBatcher& get_batcher() { return batcher_; }
+  /// See ClusterClient::use_partition().
+  void use_partitions(std::vector<PartitionId> partition_ids);
 
   /// Call it before any other post to the relay's loop, so that both share one wake-up.
   void post_acknowledgements(size_t relay_index);

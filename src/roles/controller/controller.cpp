@@ -18,10 +18,10 @@ namespace {
 constexpr uint32_t kFormatVersion = 3;
 /// Between two maps that differ in loads alone.
 constexpr Duration kUpdateInterval = 500ms;
+constexpr Duration kSparseUpdateInterval = 1s;
 /// Changes within this time share one map.
 constexpr Duration kUpdateDelay = 10ms;
-/// Both times grow in proportion to the nodes above this count. A map's size and its recipients
-/// grow too, so the bytes sent per second stay linear in the cluster's size.
+/// The delay grows in proportion to the nodes above this count, each of which processes each map.
 constexpr int64_t kFullRateNodeCount = 100;
 /// A further request of an operator fails with kOverloaded.
 constexpr size_t kQueuedRequestCountMax = 256;
@@ -60,6 +60,7 @@ Controller::Controller(Environment& environment, PeerNetwork& network, ClusterCl
       log_host_(log_host),
       options_(options) {
   network_.add_handler(Channel::kController, *this);
+  cluster_.add_observer(*this);
   environment_.add_poller(*this);
   std::vector<NodeId> node_ids;
   for (const ControllerAddress& controller : cluster_.get_controllers()) {
@@ -203,6 +204,12 @@ void Controller::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
   }
 }
 
+void Controller::on_leader_changed(PartitionId /*partition_id*/) {
+  if (leadership_ && is_sparse()) {
+    schedule_update();
+  }
+}
+
 void Controller::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
   pb::ControllerMessage parsed;
   if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
@@ -281,6 +288,7 @@ void Controller::answer_partition_query(NodeId node_id, const pb::PartitionQuery
       result =
           make_error(ErrorCode::kNotFound, "partition_id={} does not exist", query.partition_id());
     }
+    cluster_.get_map_sender().send_published_map(node_id, query.needs_all_loads());
     network_.send(node_id, Channel::kCluster, make_response(query.request_id(), result));
   });
 }
@@ -302,6 +310,7 @@ void Controller::add_next_request(pb::ControllerUpdate& update) {
 }
 
 void Controller::send_response(const QueuedRequest& queued, const Result<void>& result) {
+  cluster_.get_map_sender().send_published_map(queued.sender_id, /*needs_all_loads=*/true);
   network_.send(queued.sender_id, Channel::kCluster,
                 make_response(queued.request.request_id(), result));
 }
@@ -323,6 +332,7 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
             .is_alive = true,
             .load = report.load(),
             .has_reported = true};
+  cluster_.get_map_sender().record_report(node_id, report);
   leadership_->tracker.record_report(node_id, report);
   leadership_->key_planner.record_report(report);
   leadership_->recovery.record_report(node_id, report);
@@ -367,7 +377,7 @@ Instant Controller::poll() {
     schedule_update();
   }
   if (now >= leadership_->next_update_time) {
-    leadership_->next_update_time = now + scale_with_cluster(kUpdateInterval, nodes_.size());
+    leadership_->next_update_time = now + (is_sparse() ? kSparseUpdateInterval : kUpdateInterval);
     if (history_id_ == kNoHistory) {
       if (!leadership_->has_unapplied_proposal) {
         propose_history();
@@ -526,6 +536,11 @@ PlannerInput Controller::make_planner_input(Instant now) {
     }
     input.sequencers.push_back({node_id, description.zone(), state});
   }
+  if (is_sparse()) {
+    for (const ControllerAddress& controller : cluster_.get_controllers()) {
+      input.reserved_node_ids.push_back(controller.node_id);
+    }
+  }
   for (const auto& [partition_id, partition] : partitions_) {
     PlannedPartition& planned = input.partitions.emplace_back(PlannedPartition{partition_id});
     for (const uint32_t node_id : partition.desired_node_ids()) {
@@ -556,6 +571,8 @@ pb::ClusterMap Controller::make_map() const {
   map.set_term(leadership_->term.value);
   map.set_cluster_history_id(history_id_.value);
   map.set_sequence(leadership_->map_sequence);
+  map.set_is_sparse(is_sparse());
+  map.set_acknowledged_sequence(leadership_->map_sequence);
   map.set_requests_reports(!leadership_->report_queries.empty() &&
                            leadership_->report_queries.back().map_sequence == map.sequence());
   for (const ControllerAddress& controller : cluster_.get_controllers()) {
@@ -566,6 +583,12 @@ pb::ClusterMap Controller::make_map() const {
     pb::NodeEntry& entry = *map.add_nodes();
     *entry.mutable_description() = description;
     entry.set_is_alive(status.is_alive);
+    if (status.is_alive) {
+      map.set_acknowledged_sequence(
+          status.load.map_term() == map.term()
+              ? std::min(map.acknowledged_sequence(), status.load.map_sequence())
+              : 0);
+    }
     *entry.mutable_load() = status.load;
     outliers_.write_eviction(entry);
     entry.set_is_drain_requested(drained_ids_.contains(node_id));
@@ -579,6 +602,10 @@ pb::ClusterMap Controller::make_map() const {
     }
     pb::PartitionEntry& entry = *map.add_partitions();
     entry = partition;
+    if (const std::optional<NodeId> leader_id = cluster_.find_leader(partition_id)) {
+      entry.set_leader_node_id(leader_id->value);
+      entry.set_leader_term(cluster_.get_leader_term(partition_id).value);
+    }
     entry.set_has_no_log(environment_.get_time() >= leadership_->reports_complete_time &&
                          !leadership_->tracker.has_log(partition));
     leadership_->recovery.add_refusals(leadership_->tracker, entry);

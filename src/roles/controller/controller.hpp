@@ -25,6 +25,8 @@ struct ControllerOptions {
   Duration replacement_delay = 60s;
   /// Shortest time between two moves whose only purpose is balance.
   Duration rebalance_interval = 2s;
+  /// With more nodes, the map is sparse. See ClusterMap.is_sparse.
+  size_t dense_node_count_max = 64;
 };
 
 /// Node membership, the members of each partition, revocations and key states: the state machine of
@@ -35,6 +37,7 @@ struct ControllerOptions {
 class Controller final : private StateMachineProvider,
                          private StateMachine,
                          private PeerHandler,
+                         private ClusterObserver,
                          private Poller {
  public:
   /// For the nodes in ClusterClient::get_controllers().
@@ -102,6 +105,7 @@ class Controller final : private StateMachineProvider,
   Result<void> load_snapshot(ByteView snapshot) override;
   void on_peer_disconnected(NodeId node_id, CloseReason reason) override;
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
+  void on_leader_changed(PartitionId partition_id) override;
   Instant poll() override;
 
   Result<void> apply_update(ByteView bytes);
@@ -123,6 +127,7 @@ class Controller final : private StateMachineProvider,
   void propose_update(pb::ControllerUpdate& update);
   [[nodiscard]] PlannerInput make_planner_input(Instant now);
   [[nodiscard]] bool is_partition_member(NodeId node_id) const;
+  [[nodiscard]] bool is_sparse() const { return nodes_.size() > options_.dense_node_count_max; }
   [[nodiscard]] pb::ClusterMap make_map() const;
 
   Environment& environment_;

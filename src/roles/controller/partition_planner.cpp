@@ -31,6 +31,7 @@ class Planner {
     for (const PlannedPartition& partition : input_.partitions) {
       count_partition(partition, 1);
     }
+    reserve_nodes();
   }
 
   std::vector<PlannedPartition> plan() {
@@ -60,6 +61,28 @@ class Planner {
       return state == SequencerState::kHealthy || state == SequencerState::kDegraded;
     }
   };
+
+  void reserve_nodes() {
+    std::set<std::string_view> zones;
+    std::set<std::string_view> other_zones;
+    size_t other_count = 0;
+    for (const auto& [node_id, node] : nodes_) {
+      if (node.state == SequencerState::kLost) {
+        continue;
+      }
+      zones.insert(node.zone);
+      if (std::ranges::count(input_.reserved_node_ids, node_id) == 0) {
+        other_zones.insert(node.zone);
+        ++other_count;
+      }
+    }
+    if (other_count >= 2 * input_.replication_factor &&
+        other_zones.size() >= std::min(zones.size(), input_.replication_factor)) {
+      for (const NodeId node_id : input_.reserved_node_ids) {
+        nodes_[node_id].state = SequencerState::kLost;
+      }
+    }
+  }
 
   void count_partition(const PlannedPartition& partition, int increment) {
     for (const NodeId node_id : partition.node_ids) {

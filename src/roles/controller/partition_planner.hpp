@@ -51,6 +51,9 @@ struct PlannerInput {
   size_t partition_count_min = 0;
   /// Partitions up to this id exist already, so they also get members that are down.
   size_t existing_partition_count = 0;
+  /// These get no partition if the other sequencers are twice the replication factor and give a
+  /// partition as many zones.
+  std::vector<NodeId> reserved_node_ids;
 };
 
 /// Returns a partition's work relative to that of an idle one.

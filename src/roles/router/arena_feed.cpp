@@ -105,6 +105,7 @@ void ArenaFeed::select_sources() {
     relayed_since_ = std::min(relayed_since_, context_.environment.get_time());
   }
   subscriptions_.set_replicas(sources);
+  subscriptions_.use_links(context_.cluster);
   sensors_.set_replicas(sources);
   verifier_.set_replicas(sources);
 }
@@ -128,6 +129,11 @@ void ArenaFeed::watch() {
   mark_revocations_outdated();
   leader_id_ = context_.cluster.find_leader(get_partition_id(arena_id_));
   send_watch();
+}
+
+void ArenaFeed::use_links() {
+  context_.cluster.use_partition(get_partition_id(arena_id_));
+  subscriptions_.use_links(context_.cluster);
 }
 
 void ArenaFeed::send_watch() {

@@ -68,6 +68,8 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void select_sources();
   /// Watches the arena at the current leader of its partition, if there is one.
   void watch();
+  /// Opens or keeps the links to the arena's partition and to the sources of its frames.
+  void use_links();
   /// Has the known leader, if any, send the arena's revocations and status.
   void send_watch();
   /// Ends the watch and the subscriptions.

@@ -110,6 +110,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     std::shared_ptr<ArenaFeed>& feed = feeds_[arena_id];
     if (!feed) {
       feed = std::make_shared<ArenaFeed>(context_, arena_id);
+      feed->use_links();
       feed->watch();
     }
     return *feed;
@@ -296,10 +297,11 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
 
   void update_router_ids() {
     std::vector<NodeId> router_ids;
-    for (const NodeId node_id : context_.network.get_connected_nodes()) {
-      const pb::NodeEntry* node = context_.cluster.find_node(node_id);
-      if (node != nullptr && node->is_alive() && !node->is_draining() &&
-          node->description().role() == pb::NODE_ROLE_ROUTER) {
+    for (const pb::NodeEntry& node : context_.cluster.get_map().nodes()) {
+      if (const NodeId node_id{node.description().node_id()};
+          node.description().role() == pb::NODE_ROLE_ROUTER && node.is_alive() &&
+          !node.is_draining() && node_id != context_.network.get_node_id() &&
+          context_.cluster.is_reachable(node_id)) {
         router_ids.push_back(node_id);
       }
     }
@@ -346,6 +348,9 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   }
 
   void add_load(pb::NodeReport& report) override {
+    for (const auto& [arena_id, feed] : feeds_) {
+      feed->use_links();
+    }
     pb::NodeLoad& load = *report.mutable_load();
     quota_.set_main_loop_utilization(load.main_loop_utilization());
     load.set_viewer_count(quota_.get_viewer_count());

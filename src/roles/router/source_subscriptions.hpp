@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
+#include "cluster/cluster_client.hpp"
 #include "cluster/replica_key.hpp"
 #include "roles/router/frame_verifier.hpp"
 #include "roles/router/peer_outbox.hpp"
@@ -20,6 +21,12 @@ class SourceSubscriptions {
   void start_generation(LogGeneration generation);
   /// Unsubscribes from the replicas that `replicas` lacks.
   void set_replicas(const std::vector<CountedReplica>& replicas);
+
+  void use_links(ClusterClient& cluster) const {
+    for (const Subscription& subscription : subscriptions_) {
+      cluster.use_node(subscription.node_id);
+    }
+  }
 
   /// Records a frame. Returns false unless `replica_id` on `node_id` is a source.
   bool record_frame(NodeId node_id, ReplicaId replica_id);

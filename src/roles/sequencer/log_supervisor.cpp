@@ -117,6 +117,12 @@ void LogSupervisor::add_load(pb::NodeReport& report) {
     if (is_arena_partition && !status.leader_id && status.last_index > status.commit_index) {
       cluster_.request_term_end(status.partition_id, status.last_term);
     }
+    // The log's own configuration can differ from the map's.
+    for (const auto* node_ids : {&status.voter_ids, &status.learner_ids, &status.missing_ids}) {
+      for (const NodeId node_id : *node_ids) {
+        cluster_.use_node(node_id);
+      }
+    }
     for (const NodeId node_id : status.missing_ids) {
       if (std::ranges::count(report.missing_member_ids(), node_id.value) == 0) {
         report.add_missing_member_ids(node_id.value);

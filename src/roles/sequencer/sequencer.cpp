@@ -94,7 +94,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
       node_.flush();
     } else if (now >= next_maintenance_time_) {
       next_maintenance_time_ = now + kBlobMaintenanceInterval;
-      node_.router_outages.check_links(cluster_.get_map(), node_.network, now);
+      node_.router_outages.check_links(cluster_, now);
       for (auto& [partition_id, partition] : partitions_) {
         partition.maintain_blobs();
       }

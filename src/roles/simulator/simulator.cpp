@@ -40,6 +40,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
                  SimulatorOptions options)
       : environment_(environment),
         network_(network),
+        cluster_(cluster),
         options_(options),
         services_(environment, network) {
     network.add_handler(Channel::kReplica, *this);
@@ -102,6 +103,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
     pb::SimulatorLoad load;
     report.mutable_load()->set_replica_count(static_cast<uint32_t>(replicas_.size()));
     for (const auto& [arena_id, replica] : replicas_) {
+      cluster_.use_partition(get_partition_id(arena_id));
       add_replica_load(*report.mutable_load(), replica->get_tick_cost());
       load_reporter_.add_usage(
           arena_id, {replica->get_tick_cost(), replica->get_committed_tick(), replica->is_live()},
@@ -298,6 +300,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
 
   Environment& environment_;
   PeerNetwork& network_;
+  ClusterClient& cluster_;
   SimulatorOptions options_;
   ReplicaServices services_;
   LoadReporter load_reporter_;

@@ -88,6 +88,46 @@ TEST_F(PeerNetworkTest, MessagesOfOneIterationShareOneWriteAndKeepTheirOrder) {
   EXPECT_THAT(node_a->messages, ElementsAre("first", "", "third"));
 }
 
+TEST(PeerNetworkDials, CrossingDialsOpenOneLink) {
+  for (int offset_us = -2000; offset_us <= 2000; offset_us += 50) {
+    Simulation simulation;
+    std::vector<TestNode*> nodes;
+    for (const auto& [node_id, host] : {std::pair(kNodeA, "a"), std::pair(kNodeB, "b")}) {
+      SimulatedMachine& machine = simulation.add_machine(host);
+      nodes.push_back(&machine.emplace<TestNode>(machine.start_process(), node_id, "test"));
+      ASSERT_TRUE(nodes.back()->network.listen(fmt::format("{}:1", host)));
+    }
+    for (const bool is_node_a : {offset_us < 0, offset_us >= 0}) {
+      TestNode& node = *nodes[is_node_a ? 0 : 1];
+      node.environment.post([=, &node] {
+        node.network.connect(is_node_a ? kNodeB : kNodeA, is_node_a ? "b:1" : "a:1");
+      });
+      simulation.run_for(std::chrono::microseconds(std::abs(offset_us)));
+    }
+    simulation.run_for(1s);
+    EXPECT_THAT(nodes[0]->events, ElementsAre("connected")) << offset_us;
+    EXPECT_THAT(nodes[1]->events, ElementsAre("connected")) << offset_us;
+  }
+}
+
+TEST_F(PeerNetworkTest, LinkClosesOnlyWithoutDialerAndData) {
+  node_a->network.set_closes_unused_links(true);
+  node_b->network.set_closes_unused_links(true);
+  simulation.run_for(20s);
+  node_b->network.stop_connecting(kNodeA);
+  const auto send_for_10_s = [&](Channel channel) {
+    for (int second = 0; second < 10; ++second) {
+      node_a->network.send_bytes(kNodeB, channel, "message");
+      simulation.run_for(1s);
+    }
+  };
+  send_for_10_s(kChannel);
+  EXPECT_THAT(node_a->events, ElementsAre("connected"));
+  send_for_10_s(Channel::kConsensus);
+  EXPECT_FALSE(node_a->network.is_connected(kNodeB));
+  EXPECT_FALSE(node_b->network.is_connected(kNodeA));
+}
+
 TEST_F(PeerNetworkTest, MessageToLocalNodeIsDeliveredAfterTheCall) {
   node_a->network.send_bytes(kNodeA, kChannel, "local");
   EXPECT_THAT(node_a->messages, IsEmpty());

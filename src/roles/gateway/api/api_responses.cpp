@@ -111,11 +111,11 @@ Json format_node(const pb::NodeEntry& node) {
 
 Json format_partition(const ClusterClient& cluster, PartitionId partition_id,
                       const Json& member_node_ids, const pb::PartitionLoad& load) {
-  const std::optional<NodeId> leader_id = cluster.find_leader(partition_id);
+  const std::optional<NodeId> leader_id = cluster.find_known_leader(partition_id);
   Json reachable_node_ids = Json::array();
   std::ranges::copy_if(
       member_node_ids, std::back_inserter(reachable_node_ids),
-      [&](const Json& node_id) { return cluster.is_linked({node_id.get<uint32_t>()}); });
+      [&](const Json& node_id) { return cluster.is_reachable({node_id.get<uint32_t>()}); });
   return {{"id", partition_id.value},
           {"leader_node_id", leader_id ? Json(leader_id->value) : Json()},
           {"member_node_ids", member_node_ids},

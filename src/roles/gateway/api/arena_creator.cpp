@@ -78,7 +78,7 @@ Result<PartitionId> ArenaCreator::select_partition(const TokenClaims& caller) {
   const std::optional<PartitionId> partition_id = partition_selector_.select_partition(
       map,
       [this](PartitionId id) {
-        return cluster_.find_leader(id) && check_sequencer_capacity(cluster_, id);
+        return cluster_.find_known_leader(id) && check_sequencer_capacity(cluster_, id);
       },
       home_id);
   if (!partition_id) {

@@ -35,6 +35,11 @@ void ControllerRequester::confirm_map(Callback callback) {
                  .callback = std::move(callback)});
 }
 
+void ControllerRequester::fetch_loads(Callback callback) {
+  start_request({.send_copy = std::bind_front(&ClusterClient::fetch_loads, &cluster_),
+                 .callback = std::move(callback)});
+}
+
 void ControllerRequester::collect_reports(Callback callback) {
   start_request({.send_copy = std::bind_front(&ClusterClient::collect_reports, &cluster_),
                  .callback = std::move(callback)});

@@ -22,6 +22,7 @@ class ControllerRequester final : private ClusterObserver, private Poller {
   void confirm_map(Callback callback);
   /// See ClusterClient.
   void collect_reports(Callback callback);
+  void fetch_loads(Callback callback);
 
  private:
   struct Pending {

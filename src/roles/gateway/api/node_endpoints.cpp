@@ -31,15 +31,29 @@ bool is_sequencer_cut_from_controller(const ClusterClient& cluster, NodeId node_
 
 }  // namespace
 
+void NodeEndpoints::update_loads(const Task& on_updated) {
+  if (cluster_.get_map().is_sparse() && cluster_.is_map_current()) {
+    // Without an answer, the last map is the best that there is.
+    cluster_.fetch_loads([on_updated](const Result<void>& /*fetched*/) { on_updated(); });
+  } else {
+    on_updated();
+  }
+}
+
 Result<void> NodeEndpoints::inspect_cluster(const CallPointer& call) {
-  call->respond(api::make_cluster_response(cluster_));
+  update_loads([this, call] { call->respond(api::make_cluster_response(cluster_)); });
   return {};
 }
 
 Result<void> NodeEndpoints::inspect_redundancy(const CallPointer& call) {
+  update_loads([this, call] { report_redundancy(call); });
+  return {};
+}
+
+void NodeEndpoints::report_redundancy(const CallPointer& call) {
   if (const auto problems = find_cluster_problems(cluster_); !problems.empty()) {
     call->respond(api::make_redundancy_response(problems));
-    return {};
+    return;
   }
   // The map shows a node that failed silently as alive until its reports time out.
   controller_.collect_reports([this, call](const Result<void>& collected) {
@@ -49,13 +63,12 @@ Result<void> NodeEndpoints::inspect_redundancy(const CallPointer& call) {
     }
     call->respond(api::make_redundancy_response(problems));
   });
-  return {};
 }
 
 Result<void> NodeEndpoints::inspect_drain(const CallPointer& call) {
   return parse_node_id(call->item_id).map([&](NodeId node_id) {
     // The map may lack a drain or cancellation that another gateway has answered.
-    controller_.confirm_map([=, this](const Result<void>& confirmed) {
+    controller_.fetch_loads([=, this](const Result<void>& confirmed) {
       call->respond(confirmed.and_then([&] { return describe_drain(cluster_, node_id); }));
     });
   });

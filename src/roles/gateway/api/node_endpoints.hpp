@@ -20,6 +20,9 @@ class NodeEndpoints {
   Result<void> remove_node(const CallPointer& call);
 
  private:
+  /// Replaces the outdated loads of a sparse map first, if the controller answers.
+  void update_loads(const Task& on_updated);
+  void report_redundancy(const CallPointer& call);
   Result<void> submit_node_request(const CallPointer& call, pb::NodeAction action);
 
   ClusterClient& cluster_;

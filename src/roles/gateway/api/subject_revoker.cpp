@@ -99,10 +99,17 @@ bool SubjectRevoker::is_complete(const Pending& pending) const {
     return node.is_alive() &&
            std::pair(node.load().map_term(), node.load().map_sequence()) < pending.map_position;
   };
+  // A sparse map has outdated loads.
+  const pb::ClusterMap& map = cluster_.get_map();
+  const bool is_acknowledged =
+      map.is_sparse()
+          ? map.acknowledged_sequence() != 0 &&
+                std::pair(map.term(), map.acknowledged_sequence()) >= pending.map_position
+          : std::ranges::none_of(map.nodes(), lacks_revocation);
   return pending.map_position &&
          (pending.is_restored || environment_.get_wall_time().time_since_epoch().count() >
                                      pending.revocation.revoked_at_unix_s()) &&
-         std::ranges::none_of(cluster_.get_map().nodes(), lacks_revocation);
+         is_acknowledged;
 }
 
 Instant SubjectRevoker::poll() {

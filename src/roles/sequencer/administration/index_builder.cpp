@@ -43,7 +43,7 @@ void IndexBuilder::select_phase() {
   // Another attempt may replace a log that is not established, as long as it has no payload.
   const auto is_available = [&](const pb::PartitionEntry& partition) {
     return partition.phase() == pb::PARTITION_PHASE_ESTABLISHED &&
-           cluster.find_leader({partition.partition_id()});
+           cluster.find_known_leader({partition.partition_id()});
   };
   const pb::PartitionEntry* own_partition = cluster.find_partition(context_.partition_id);
   if (own_partition == nullptr || !is_available(*own_partition)) {
@@ -98,7 +98,7 @@ void IndexBuilder::begin_rescan() {
   }
   for (PartitionId source_id{1}; source_id.value <= get_map_partition_count();
        source_id = source_id.next()) {
-    if (!context_.node.cluster.find_leader(source_id)) {
+    if (!context_.node.cluster.find_known_leader(source_id)) {
       continue;
     }
     const uint64_t generation = get_source_generation(source_id);

@@ -2,12 +2,13 @@
 
 namespace tickarena {
 
-void RouterOutageTracker::check_links(const pb::ClusterMap& map, const PeerNetwork& network,
-                                      Instant now) {
+void RouterOutageTracker::check_links(const ClusterClient& cluster, Instant now) {
+  const pb::ClusterMap& map = cluster.get_map();
   // A new cluster has no students while its links are still opening.
   if (map.partitions().empty()) {
     return;
   }
+  const bool has_current_sparse_map = map.is_sparse() && cluster.is_map_current();
   bool has_connected_router = false;
   std::optional<NodeId> disconnected_id;
   for (const pb::NodeEntry& node : map.nodes()) {
@@ -15,7 +16,11 @@ void RouterOutageTracker::check_links(const pb::ClusterMap& map, const PeerNetwo
     if (node.description().role() != pb::NODE_ROLE_ROUTER) {
       continue;
     }
-    if (network.is_connected(node_id)) {
+    // A router with a student of this node's partitions dials it, and reports if that fails.
+    const bool needs_no_link = has_current_sparse_map && cluster.is_reachable(node_id) &&
+                               std::ranges::count(node.load().unlinked_node_ids(),
+                                                  cluster.get_description().node_id()) == 0;
+    if (needs_no_link || cluster.is_linked(node_id)) {
       has_connected_router = true;
       continue;
     }

@@ -20,7 +20,7 @@ class RouterOutageTracker {
   /// The previous process may have seen an outage until `now`.
   void record_restart(Instant now) { return_deadline_ = now + kRouterReturnTimeout; }
   /// Extends the deadline if students may depend on a router that has no link. Call periodically.
-  void check_links(const pb::ClusterMap& map, const PeerNetwork& network, Instant now);
+  void check_links(const ClusterClient& cluster, Instant now);
 
   [[nodiscard]] Instant get_return_deadline() const { return return_deadline_; }
   /// Returns the cause of the deadline, or nothing if that is record_restart().

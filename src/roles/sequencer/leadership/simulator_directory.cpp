@@ -93,11 +93,14 @@ void SimulatorDirectory::update_reachability(Instant now) {
   if (router_ids_.empty()) {
     return;
   }
+  // With a sparse map, only the few routers that need a simulator report it.
+  const size_t router_count =
+      cluster_.get_map().is_sparse() ? std::min<size_t>(router_ids_.size(), 2) : router_ids_.size();
   unreachable_ids_.clear();
   int linked_count = 0;
   for (auto& [node_id, simulator] : simulators_) {
     const auto count = unlinked_router_counts.find(node_id);
-    if (count == unlinked_router_counts.end() || count->second < router_ids_.size()) {
+    if (count == unlinked_router_counts.end() || count->second < router_count) {
       simulator.unlinked_at.reset();
       linked_count += cluster_.find_node(node_id)->is_alive() ? 1 : 0;
     } else if (!simulator.unlinked_at) {

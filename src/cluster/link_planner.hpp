@@ -1,0 +1,95 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/neighborhood.hpp"
+#include "net/peer_network.hpp"
+#include "proto/cluster.pb.h"
+
+namespace tickarena {
+
+/// A sequencer node that hosts the controller's log.
+struct ControllerAddress {
+  NodeId node_id;
+  std::string peer_address;
+};
+
+/// Decides which peers a node dials (journal/level-control-plane.md).
+///
+/// Every node links to the controller's hosts. With a dense map, it also links to every sequencer,
+/// and every router to every simulator and router. With a sparse map, each other link has a lease:
+/// for the node's present work, or renewed here for the members of a sequencer's partitions and for
+/// the nearest nodes of the roles that it needs.
+class LinkPlanner {
+ public:
+  static constexpr Duration kLeaseDuration = 5s;
+
+  /// `own` and `map` are the node's.
+  LinkPlanner(Environment& environment, PeerNetwork& network, const pb::NodeDescription& own,
+              std::vector<ControllerAddress> controllers, const pb::ClusterMap& map);
+
+  /// Call it after each change of the map.
+  void apply_map();
+  /// Call it periodically. Only with `has_controller` does the map show which nodes are down.
+  void renew_leases(bool has_controller);
+  /// Dials the nodes of `map` if it is dense. It may be of another cluster history.
+  void connect_dense_nodes(const pb::ClusterMap& map);
+
+  /// Both have an effect only with a sparse map.
+  void use_node(NodeId node_id) { lease_node(node_id); }
+  void use_partition(PartitionId partition_id);
+
+  [[nodiscard]] const std::vector<ControllerAddress>& get_controllers() const {
+    return controllers_;
+  }
+  [[nodiscard]] bool is_controller(NodeId node_id) const;
+  [[nodiscard]] const Neighborhoods& get_neighborhoods(pb::NodeRole role) const {
+    return neighborhoods_.at(role);
+  }
+  /// Returns true if this node has had the time to open a link that it needs to `node`.
+  [[nodiscard]] bool expects_link(const pb::NodeEntry& node) const;
+  /// Counts the live nodes of `role` for which expects_link() holds.
+  [[nodiscard]] size_t count_expected_links(pb::NodeRole role) const;
+  /// Adds the impaired links, and the nodes whose loads this one needs.
+  void add_to_report(pb::NodeReport& report) const;
+
+ private:
+  struct Lease {
+    Instant start_time;
+    Instant end_time;
+    /// Until then, the node needs the peer's load.
+    Instant load_end_time{};
+  };
+
+  /// Returns null if the link to `node_id` needs no lease, or the map lacks that node.
+  Lease* lease_node(NodeId node_id);
+  void lease_node_with_load(NodeId node_id);
+  /// Leases the nodes of `role` by distance from `position`, until `count` of them are usable.
+  void lease_nearest(pb::NodeRole role, double position, size_t count);
+  void lease_standing_links();
+  /// Returns the live nodes, other than this one, for which expects_link() holds.
+  [[nodiscard]] std::vector<const pb::NodeEntry*> list_expected_links() const;
+  void dial_node(const pb::NodeEntry& node);
+  [[nodiscard]] bool is_down(const pb::NodeEntry& node) const {
+    return has_controller_ && !node.is_alive();
+  }
+  /// For a dense map, or a controller host.
+  [[nodiscard]] bool should_dial(NodeId node_id, pb::NodeRole role) const;
+
+  Environment& environment_;
+  PeerNetwork& network_;
+  const pb::NodeDescription& own_;
+  std::vector<ControllerAddress> controllers_;
+  const pb::ClusterMap& map_;
+  std::array<Neighborhoods, pb::NodeRole_ARRAYSIZE> neighborhoods_;
+  bool has_controller_ = false;
+  /// The nodes that are dialed for a dense map.
+  std::vector<NodeId> dense_ids_;
+  std::map<NodeId, Lease> leases_;
+  std::map<PartitionId, Instant> partition_end_times_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,113 @@
+#include "cluster/map_sender.hpp"
+
+#include "base/coverage.hpp"
+#include "cluster/map_delta.hpp"
+
+namespace tickarena {
+namespace {
+
+/// A link with a longer queue gets no sparse map. Its next delta covers the maps that it missed.
+constexpr size_t kMapBacklogBytesMax = 64 << 10;
+
+}  // namespace
+
+bool MapSender::has_backlog(NodeId node_id) const {
+  return network_.get_queued_bytes(node_id, Lane::kLive) > kMapBacklogBytesMax;
+}
+
+void MapSender::publish_map(pb::ClusterMap map) {
+  is_publishing_ = true;
+  std::vector<NodeId> node_ids = network_.get_connected_nodes();
+  node_ids.insert(node_ids.begin(), network_.get_node_id());
+  if (!map.is_sparse()) {
+    encoder_.reset();
+    pb::ClusterMessage message;
+    *message.mutable_map() = std::move(map);
+    const Bytes bytes = message.SerializeAsString();
+    for (const NodeId node_id : node_ids) {
+      network_.send_bytes(node_id, Channel::kCluster, bytes);
+    }
+    return;
+  }
+  (encoder_ ? *encoder_ : encoder_.emplace()).set_map(std::move(map));
+  for (const NodeId node_id : node_ids) {
+    if (!has_backlog(node_id)) {
+      send_published_map(node_id, /*needs_all_loads=*/false);
+    }
+  }
+}
+
+void MapSender::send_published_map(NodeId node_id, bool needs_all_loads) {
+  if (!encoder_ || !network_.is_connected(node_id)) {
+    return;
+  }
+  if (const Bytes message = encoder_->take_message(node_id, needs_all_loads); !message.empty()) {
+    network_.send_bytes(node_id, Channel::kCluster, message);
+  }
+}
+
+void MapSender::record_report(NodeId node_id, const pb::NodeReport& report) {
+  if (encoder_) {
+    encoder_->request_loads(node_id, report.load_node_ids());
+  }
+}
+
+void MapSender::forward_map() {
+  encoded_map_.clear();
+  // The controller's leader publishes on all its links.
+  if (is_publishing_) {
+    return;
+  }
+  for (const pb::NodeEntry& node : map_.nodes()) {
+    if (const NodeId node_id{node.description().node_id()};
+        !node.is_alive() && node_id != network_.get_node_id() && network_.is_connected(node_id)) {
+      offer_map(node_id);
+    }
+  }
+}
+
+void MapSender::handle_connection(NodeId node_id) {
+  if (encoder_) {
+    send_published_map(node_id, /*needs_all_loads=*/false);
+  } else if (!map_.nodes().empty()) {
+    offer_map(node_id);
+  }
+}
+
+void MapSender::handle_disconnection(NodeId node_id) {
+  if (encoder_) {
+    encoder_->forget_recipient(node_id);
+  }
+}
+
+void MapSender::answer_map_request(NodeId node_id) {
+  if (!encoder_ && !map_.nodes().empty() && !has_backlog(node_id)) {
+    record_coverage("cluster.map_requested");
+    send_own_map(node_id);
+  }
+}
+
+void MapSender::offer_map(NodeId node_id) {
+  if (!map_.is_sparse()) {
+    send_own_map(node_id);
+    return;
+  }
+  pb::ClusterMessage message;
+  message.set_cluster_history_id(map_.cluster_history_id());
+  message.mutable_map_offer()->set_term(map_.term());
+  message.mutable_map_offer()->set_sequence(map_.sequence());
+  network_.send(node_id, Channel::kCluster, message);
+}
+
+void MapSender::send_own_map(NodeId node_id) {
+  if (encoded_map_.empty()) {
+    pb::ClusterMessage message;
+    *message.mutable_map() = map_;
+    // They may have been established since, and must then not be created again.
+    message.mutable_map()->clear_pending_partitions();
+    encoded_map_ = compress_message(message);
+  }
+  network_.send_bytes(node_id, Channel::kCluster, encoded_map_);
+}
+
+}  // namespace tickarena

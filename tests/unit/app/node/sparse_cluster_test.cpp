@@ -1,0 +1,144 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/coverage.hpp"
+#include "classroom_cluster.hpp"
+#include "net/http_client.hpp"
+
+namespace tickarena {
+namespace {
+
+using Nodes = ClassroomCluster::Nodes;
+
+dst::ClusterShape make_shape(size_t dense_node_count_max) {
+  dst::ClusterShape shape{.sequencer_count = 9, .simulator_count = 24, .router_count = 3};
+  shape.resources.controller_options.partitions_per_sequencer = 2;
+  shape.resources.controller_options.dense_node_count_max = dense_node_count_max;
+  return shape;
+}
+
+constexpr size_t kNodeCount = 38;
+
+class SparseCluster : public testing::Test {
+ protected:
+  explicit SparseCluster(size_t dense_node_count_max = 0)
+      : test_(1, make_shape(dense_node_count_max), 2) {
+    set_coverage_observer([this](std::string_view name) { ++event_counts_[std::string(name)]; });
+    test_.simulation.run_for(12s);
+  }
+  ~SparseCluster() override { set_coverage_observer({}); }
+
+  Nodes select_nodes(NodeRole role) { return test_.cluster.select_nodes(role); }
+
+  size_t count_links(const dst::SimulatedNode* node) {
+    return std::ranges::count_if(test_.cluster.get_nodes(), [&](const dst::SimulatedNode& peer) {
+      return &peer != node && node->node->get_cluster().is_linked(peer.config.node_id);
+    });
+  }
+
+  void stop_controller() {
+    for (size_t index = 0; index < 3; ++index) {
+      select_nodes(NodeRole::kSequencer)[index]->machine->kill_process();
+    }
+  }
+
+  HttpResponse send_request(const std::string& method, const std::string& target,
+                            const std::string& body = {}) {
+    std::optional<Result<HttpResponse>> response;
+    const std::string token = test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+    test_.client_machine.emplace<HttpClient>(test_.client_environment)
+        .send_request(test_.cluster.get_client_urls(NodeRole::kGateway).front(),
+                      {method, target, {{"Authorization", "Bearer " + token}}, body}, 20s,
+                      [&](Result<HttpResponse> result) { response = std::move(result); });
+    test_.run_until([&] { return response.has_value(); });
+    return response->value();
+  }
+
+  bool do_all_nodes_have_revocation() {
+    return std::ranges::all_of(test_.cluster.get_nodes(), [](const dst::SimulatedNode& node) {
+      return node.node->get_cluster().get_map().revocations_size() == 1;
+    });
+  }
+
+  ClassroomCluster test_;
+  std::map<std::string, int> event_counts_;
+};
+
+TEST_F(SparseCluster, NodesKeepOnlyTheLinksOfTheirWork) {
+  // The controller's hosts, and the members of two partitions.
+  for (const dst::SimulatedNode* gateway : select_nodes(NodeRole::kGateway)) {
+    EXPECT_LE(count_links(gateway), 9);
+  }
+  // Also six replicas and three other simulators.
+  for (const dst::SimulatedNode* router : select_nodes(NodeRole::kRouter)) {
+    EXPECT_LE(count_links(router), 18);
+  }
+  EXPECT_EQ(select_nodes(NodeRole::kSequencer)[0]->node->get_cluster().get_load().member_count(),
+            0);
+  EXPECT_GT(event_counts_["peer.unused_link_closed"], 0);
+  EXPECT_EQ(event_counts_["sequencer.replica_disconnected"], 0);
+  EXPECT_LE(test_.measure_gap_ms(3s), 70);
+  EXPECT_THAT(send_request("GET", "/v1/cluster/redundancy").body,
+              testing::HasSubstr(R"("is_redundant":true)"));
+}
+
+TEST_F(SparseCluster, LeaderAndReplicasAreReplacedWithoutTheController) {
+  stop_controller();
+  test_.simulation.run_for(12s);
+  test_.cluster.find_leader(get_partition_id(test_.arena_ids[0]))->machine->set_paused(true);
+  EXPECT_LE(test_.measure_gap_ms(3s), 300);
+  // More than the arena's neighborhood.
+  for (int count = 0; count < 10; ++count) {
+    const Nodes simulators = select_nodes(NodeRole::kSimulator);
+    const auto host = std::ranges::find_if(simulators, [&](const dst::SimulatedNode* node) {
+      return node->is_running() &&
+             node->node->find_simulator()->find_replica_id(test_.arena_ids[0]);
+    });
+    ASSERT_NE(host, simulators.end());
+    (*host)->machine->kill_process();
+    EXPECT_LE(test_.measure_gap_ms(2s), 70) << count;
+  }
+}
+
+TEST_F(SparseCluster, RevocationIsAnsweredAfterEveryNodeHasIt) {
+  const Instant start_time = test_.simulation.get_time();
+  test_.simulation.get_network().set_delay("sequencer-1", "router-34", 150ms);
+  test_.simulation.get_network().set_delay("sequencer-2", "router-34", 150ms);
+  test_.simulation.get_network().set_delay("sequencer-3", "router-34", 150ms);
+  EXPECT_LT(send_request("POST", "/v1/revocations", R"({"subject": "teacher"})").status, 300);
+  EXPECT_TRUE(do_all_nodes_have_revocation());
+  EXPECT_LE(test_.simulation.get_time() - start_time, 2s);
+}
+
+TEST_F(SparseCluster, RevocationReachesNodesThatAreCutFromTheController) {
+  const Nodes sequencers = select_nodes(NodeRole::kSequencer);
+  const Nodes hosts(sequencers.begin(), sequencers.begin() + 3);
+  const Nodes cut_nodes{select_nodes(NodeRole::kRouter)[0], sequencers.back()};
+  test_.set_blocked(hosts, cut_nodes);
+  test_.set_blocked(cut_nodes, hosts);
+  test_.simulation.run_for(3s);
+  const Instant start_time = test_.simulation.get_time();
+  EXPECT_LT(send_request("POST", "/v1/revocations", R"({"subject": "teacher"})").status, 300);
+  test_.run_until([&] { return do_all_nodes_have_revocation(); });
+  EXPECT_LE(test_.simulation.get_time() - start_time, 2s);
+}
+
+class GrowingCluster : public SparseCluster {
+ protected:
+  GrowingCluster() : SparseCluster(kNodeCount) {}
+};
+
+TEST_F(GrowingCluster, BecomesSparseUnderLoad) {
+  const dst::SimulatedNode* router = select_nodes(NodeRole::kRouter)[0];
+  // All but the gateways.
+  ASSERT_EQ(count_links(router), kNodeCount - 3);
+  test_.cluster.add_node(NodeRole::kGateway);
+  EXPECT_LE(test_.measure_gap_ms(20s), 100);
+  EXPECT_LE(count_links(router), 24);
+  EXPECT_EQ(event_counts_["sequencer.replica_disconnected"], 0);
+}
+
+}  // namespace
+}  // namespace tickarena
