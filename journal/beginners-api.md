@@ -57,4 +57,4 @@ The sandbox has no `SharedArrayBuffer`, so a program cannot block.
 in a comprehension; a `while` loop that reads them gets the wait instead. A wait in a place that cannot have one is a syntax error with its line.
 So is a waiting function that is passed to a built-in such as `map()`.
 
-Downloads on demand, in the gzip copies that the gateway now sends: Python 273 kB (interpreter 192, runtime 62, editor mode 19); blocks 197 kB.
+Downloads on demand, in the gzip copies that the gateway now sends: Python 254 kB (interpreter 192, runtime 62); blocks 197 kB.

@@ -1,6 +1,8 @@
 import type { ProgramLanguage } from "tickarena";
 import { importWithRetry } from "../dom";
 import * as javascriptMode from "./javascript_mode";
+// A chunk that imported from this one would change its exports, which importWithRetry() relies on.
+import * as pythonMode from "./python_mode";
 import { createTextEditor } from "./text_editor";
 
 export const LANGUAGE_LABELS: Record<ProgramLanguage, string> = {
@@ -27,14 +29,13 @@ export interface Editor {
   destroy(): void;
 }
 
-/** Blocks and Python are downloaded on demand. */
+/** Blockly is downloaded on demand. */
 export async function loadEditor(
   language: ProgramLanguage,
 ): Promise<(options: EditorOptions) => Editor> {
   if (language === "blocks") {
     return (await importWithRetry(() => import("./block_editor"))).createBlockEditor;
   }
-  const { extensions } =
-    language === "python" ? await importWithRetry(() => import("./python_mode")) : javascriptMode;
+  const { extensions } = language === "python" ? pythonMode : javascriptMode;
   return (options) => createTextEditor(options, extensions);
 }
