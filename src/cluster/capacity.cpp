@@ -115,7 +115,7 @@ Capacity compute_capacity(std::span<const LoadedNode> nodes) {
     zone.core_limit += limit;
     capacity.cores.limit += limit;
     capacity.hot_cores.limit +=
-        kSimulatorUtilizationMax *
+        kHotThreadUtilizationMax *
         (simulator_load->thread_count() != 0 ? simulator_load->thread_count() : core_count);
     capacity.replica_age_max =
         std::max<Duration>(capacity.replica_age_max, simulator_load->replica_age_max_s() * 1s);

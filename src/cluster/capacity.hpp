@@ -8,6 +8,9 @@
 
 namespace tickarena {
 
+/// Of the threads that step hot replicas. The limit on cores keeps the reserve for other work.
+inline constexpr double kHotThreadUtilizationMax = 0.85;
+
 /// A node of the cluster map with its newest known load.
 struct LoadedNode {
   const pb::NodeEntry* entry = nullptr;

@@ -12,6 +12,8 @@ namespace {
 
 /// Covers a wake's commit, the simulators' report interval and the next set_capacity().
 constexpr Duration kLoadReportDelay = 400ms;
+/// The calls of set_capacity() in that time.
+constexpr double kUpdatesPerReportDelay = 3;
 /// Without a replica of this age, the cluster is in a cold start and has no class to protect.
 constexpr Duration kEstablishedAge = 8s;
 constexpr Duration kClosingCongestionDuration = 400ms;
@@ -27,17 +29,24 @@ double get_arena_core_count(Duration tick_cost) {
   return limits::kReplicaCount * get_replica_core_count(tick_cost);
 }
 
-bool fits_budget(const Budget& budget, double share, double unreported_amount, double amount) {
+/// `draw` is a random fraction, or 0 for an arena that has not waited.
+bool fits_budget(const Budget& budget, double share, double unreported_amount, double amount,
+                 double draw) {
+  const double own_headroom = share * budget.get_headroom();
   if (unreported_amount > 0) {
-    return unreported_amount + amount <= share * budget.get_headroom();
+    return unreported_amount + amount <= own_headroom;
   }
   // An arena that needs more than half of the limit must not wait for an empty cluster.
-  return std::min(amount, budget.limit / 2) <= budget.get_headroom();
+  amount = std::min(amount, budget.limit / 2);
+  // All sequencers see room for their first waiting arena at once, and only one may take it.
+  return amount <= own_headroom || (amount <= budget.get_headroom() &&
+                                    draw * kUpdatesPerReportDelay * amount <= own_headroom);
 }
 
 }  // namespace
 
-void AdmissionQueue::set_capacity(const Capacity& capacity, double share, Instant now) {
+void AdmissionQueue::set_capacity(const Capacity& capacity, double share, double draw,
+                                  Instant now) {
   capacity_ = capacity;
   share_ = share;
   std::erase_if(unreported_loads_, [&](const UnreportedLoad& load) {
@@ -47,7 +56,7 @@ void AdmissionQueue::set_capacity(const Capacity& capacity, double share, Instan
   shed_arenas(now);
   is_blocked_ = is_hot_blocked_ = false;
   for (auto next = waiting_tickets_.begin(); next != waiting_tickets_.end() && !is_blocked_;) {
-    try_admit(*next++, now);
+    try_admit(*next++, draw, now);
   }
 }
 
@@ -60,14 +69,14 @@ void AdmissionQueue::request_admission(AdmissionTicket& ticket, Duration expecte
   ticket.memory_kib_ = expected_memory_kib;
   ticket.waiting_since_ = now;
   waiting_tickets_.push_back(ticket);
-  try_admit(ticket, now);
+  try_admit(ticket, /*draw=*/0, now);
 }
 
 bool AdmissionQueue::has_established_arenas() const {
   return capacity_.replica_age_max >= kEstablishedAge;
 }
 
-void AdmissionQueue::try_admit(AdmissionTicket& ticket, Instant now) {
+void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now) {
   UnreportedLoad unreported;
   for (const UnreportedLoad& load : unreported_loads_) {
     unreported.core_count += load.core_count;
@@ -79,7 +88,7 @@ void AdmissionQueue::try_admit(AdmissionTicket& ticket, Instant now) {
   const double memory_mib = limits::kReplicaCount * (ticket.memory_kib_ / 1024.0);
   if (hot_core_count > 0) {
     is_hot_blocked_ |=
-        !fits_budget(capacity_.hot_cores, share_, unreported.hot_core_count, hot_core_count);
+        !fits_budget(capacity_.hot_cores, share_, unreported.hot_core_count, hot_core_count, draw);
     if (is_hot_blocked_) {
       return;
     }
@@ -88,8 +97,8 @@ void AdmissionQueue::try_admit(AdmissionTicket& ticket, Instant now) {
       capacity_.is_closed ||
       (has_established_arenas() && capacity_.congestion_duration >= kClosingCongestionDuration) ||
       (now < shed_at_ + kPacingDuration && unreported.core_count > 0) ||
-      !fits_budget(capacity_.cores, share_, unreported.core_count, core_count) ||
-      !fits_budget(capacity_.memory_mib, share_, unreported.memory_mib, memory_mib);
+      !fits_budget(capacity_.cores, share_, unreported.core_count, core_count, draw) ||
+      !fits_budget(capacity_.memory_mib, share_, unreported.memory_mib, memory_mib, draw);
   if (is_blocked_) {
     return;
   }
@@ -114,7 +123,7 @@ void AdmissionQueue::shed_arenas(Instant now) {
   if (capacity_.congestion_duration == Duration{} || now < shed_at_ + kSheddingInterval) {
     return;
   }
-  if (kSimulatorUtilizationMax * capacity_.hot_cores.reserved > capacity_.hot_cores.limit) {
+  if (kHotThreadUtilizationMax * capacity_.hot_cores.reserved > capacity_.hot_cores.limit) {
     shed_hot_arenas(now);
   } else if (capacity_.congestion_duration >= kSheddingCongestionDuration) {
     for (size_t count = (revocable_tickets_.size() + 3) / 4; count > 0; --count) {

@@ -39,7 +39,8 @@ class AdmissionTicket : public boost::intrusive::list_base_hook<
 class AdmissionQueue {
  public:
   /// `share` is the part of the headroom that this sequencer may use before the loads show it.
-  void set_capacity(const Capacity& capacity, double share, Instant now);
+  /// `draw` is a random fraction.
+  void set_capacity(const Capacity& capacity, double share, double draw, Instant now);
   /// Admits `ticket` or queues it. Does nothing if it is admitted or queued already.
   void request_admission(AdmissionTicket& ticket, Duration expected_tick_cost,
                          uint32_t expected_memory_kib, Instant now);
@@ -58,7 +59,7 @@ class AdmissionQueue {
 
   [[nodiscard]] bool has_established_arenas() const;
   /// Admits the waiting `ticket` if it fits and no earlier one lacks a resource that it needs.
-  void try_admit(AdmissionTicket& ticket, Instant now);
+  void try_admit(AdmissionTicket& ticket, double draw, Instant now);
   void shed_arenas(Instant now);
   /// Holds the newest hot arenas, up to this sequencer's share of their excess.
   void shed_hot_arenas(Instant now);

@@ -51,7 +51,7 @@ void CapacityTracker::update_queue(AdmissionQueue& queue, Instant now) {
   }
   Capacity capacity = compute_capacity(nodes);
   capacity.is_closed = is_closed;
-  queue.set_capacity(capacity, 1.0 / std::max(sequencer_count, 1), now);
+  queue.set_capacity(capacity, 1.0 / std::max(sequencer_count, 1), random_.draw_fraction(), now);
 }
 
 }  // namespace tickarena

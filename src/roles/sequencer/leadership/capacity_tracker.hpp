@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/random.hpp"
 #include "cluster/cluster_client.hpp"
 #include "roles/sequencer/leadership/admission_queue.hpp"
 
@@ -11,7 +12,8 @@ namespace tickarena {
 /// and those of the simulators that host replicas.
 class CapacityTracker {
  public:
-  explicit CapacityTracker(const ClusterClient& cluster) : cluster_(cluster) {}
+  explicit CapacityTracker(const ClusterClient& cluster)
+      : cluster_(cluster), random_(cluster.get_description().node_id()) {}
 
   void record_load(NodeId node_id, const pb::SimulatorLoad& load, Instant now) {
     reports_[node_id] = {load, now};
@@ -26,6 +28,7 @@ class CapacityTracker {
   };
 
   const ClusterClient& cluster_;
+  Random random_;
   std::map<NodeId, Report> reports_;
 };
 

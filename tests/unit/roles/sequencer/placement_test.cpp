@@ -143,6 +143,25 @@ TEST_F(Placement, BeyondCapacityAStoredArenaWaitsAndRunningOnesContinue) {
   wait_until([&] { return get_status().state() == pb::ARENA_STATE_LIVE; });
 }
 
+TEST_F(Placement, WakeReservesTheCostOfTheLastRun) {
+  start_cluster(3);
+  const ArenaId stored_id = arena_id;
+  set_tick_cost(7ms);
+  const auto& session = open_session({});
+  simulation.run_for(2s);
+  get_gateway().close_session(session);
+  wait_until([&] { return inspect_arena().state() == pb::ARENA_STATE_HIBERNATED; }, 2min);
+  simulation.run_for(2s);
+  wake_arenas(1);
+  simulation.run_for(2s);
+  arena_id = stored_id;
+  get_gateway().set_watched(wait_for_leader(), stored_id, true);
+  simulation.run_for(5s);
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_WAITING);
+  set_tick_cost(1ms);
+  wait_until([&] { return inspect_arena().state() == pb::ARENA_STATE_LIVE; });
+}
+
 TEST_F(Placement, SaturatedLeaderWakesNoArenaForAnEarlierToken) {
   struct LoadInjector : ClusterObserver {
     void add_load(pb::NodeReport& report) override {

@@ -169,6 +169,23 @@ TEST_F(Replicas, ArenaIsRebuiltFromItsCheckpointAfterAllSimulatorsRestart) {
   EXPECT_THAT(export_commands(), SizeIs(90));
 }
 
+TEST_F(Replicas, RebuildOfAHotArenaReplaysUnderHalfASecondOfComputation) {
+  start_cluster();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->tick_cost = 5ms;
+  }
+  watch_arena();
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    simulation.run_for(1700ms);
+    get_machine(kFirstSimulatorId).kill_process();
+    start_node(kFirstSimulatorId);
+    const auto& replicas = simulators.at(kFirstSimulatorId)->replicas;
+    wait_until([&] { return replicas.contains(arena_id) && replicas.at(arena_id).base_tick; });
+    EXPECT_LT(replicas.at(arena_id).verified_tick - *replicas.at(arena_id).base_tick, 100);
+  }
+  EXPECT_THAT(inspect_arena().fences(), SizeIs(0));
+}
+
 TEST_F(Replicas, DivergedReplicaIsFencedAtItsFirstDifferingTickAndRebuilt) {
   start_cluster();
   watch_arena();

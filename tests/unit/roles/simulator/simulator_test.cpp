@@ -433,6 +433,16 @@ TEST_F(SimulatorRole, ReplicasCatchUpOneAtATimeWhileBackgroundJobsStarve) {
   expect_all_verified();
 }
 
+TEST_F(SimulatorRole, ReplicaOfAHeldArenaLeavesAStarvedBackgroundAtOnce) {
+  assign_replicas();
+  run_ticks(10);
+  simulator_machine_.set_background_task_delay(500ms);
+  commit_ticks(1000);
+  run_ticks(1);
+  simulation_.run_for(1500ms);
+  expect_all_verified();
+}
+
 TEST_F(SimulatorRole, DamagedCheckpointsFallBackToOlderStates) {
   assign_replicas();
   run_ticks(2, /*requests_checkpoint=*/true);

@@ -16,7 +16,9 @@ class AdmissionOrder : public testing::Test {
     }
   }
 
-  void advance_time(Duration duration) { queue.set_capacity(capacity, share, now += duration); }
+  void advance_time(Duration duration) {
+    queue.set_capacity(capacity, share, /*draw=*/0, now += duration);
+  }
 
   /// Returns 'w' for each waiting ticket and 'A' for each other one.
   [[nodiscard]] std::string format_states() const {
@@ -45,6 +47,16 @@ TEST_F(AdmissionOrder, BurstUsesItsShareOfTheHeadroomAndTheRestStartsInOrder) {
   capacity.cores.reserved = 3;
   advance_time(250ms);
   EXPECT_EQ(format_states(), "AAAwwwww");
+}
+
+TEST_F(AdmissionOrder, RoomBeyondItsShareIsTakenOnlyAfterALowDraw) {
+  capacity.cores.reserved = 4;
+  request_admissions(5ms);
+  capacity.cores.reserved = 3;
+  queue.set_capacity(capacity, 1.0 / 3, /*draw=*/0.2, now);
+  EXPECT_EQ(format_states(), "wwwwwwww");
+  queue.set_capacity(capacity, 1.0 / 3, /*draw=*/0.1, now);
+  EXPECT_EQ(format_states(), "Awwwwwww");
 }
 
 TEST_F(AdmissionOrder, LightArenasNeedNoHotThread) {
