@@ -38,3 +38,14 @@ With one student per arena, a third of the time went to the frames instead: each
 Not built: a standby's router could subscribe only when the standby is activated, which would halve the frames of small arenas on routers and
 simulators. A failed router would then cause thousands of subscriptions and replays at the moment when students wait, and the leader's flow
 control counts on every watching router's progress.
+
+## Joins
+
+While 125 arenas of 4,950 bodies started, the routers spent a tenth of their time encoding snapshots that they had just decoded. A replica's snapshot
+that matches a verified view hash is now passed on as it is, if it is recent enough. The router still decodes it first.
+
+## What remains
+
+Sleeping takes 13 to 24% of a lightly loaded router. A loop wakes for each command, although most are not needed for several milliseconds.
+One `epoll` set per phase could leave them unread until shortly before their deadline. It was not built: reading once per tick, which bounds
+the gain, saved 5% in a prototype, and clock probes would wait in the same sockets.

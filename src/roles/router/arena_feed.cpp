@@ -114,7 +114,7 @@ void ArenaFeed::request_snapshot(Tick tick) {
   if (snapshot_ && snapshot_->tick >= tick) {
     publish_snapshot();
   } else {
-    snapshot_source_.request_snapshot();
+    snapshot_source_.request_snapshot(tick);
     advance_view(context_.environment.get_time());
   }
 }

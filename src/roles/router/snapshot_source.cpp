@@ -7,10 +7,15 @@
 namespace tickarena {
 namespace {
 
+/// A source snapshot that more frames follow is encoded again, so that it does not arrive stale.
+constexpr size_t kReusedSnapshotLagTicksMax = 6;
+
 Result<void> advance_view(ViewJob& job) {
+  Tick source_tick;
   if (!job.source_snapshot.empty()) {
     Result<view::View> view = view::View::load_snapshot(job.source_snapshot);
     TICKARENA_RETURN_IF_ERROR(view);
+    source_tick = view->get_header().tick;
     job.view = std::move(*view);
   }
   for (const SharedFrame& frame : job.frames) {
@@ -22,8 +27,9 @@ Result<void> advance_view(ViewJob& job) {
       return make_error(ErrorCode::kCorruptData, "the view of tick={} does not match its hash",
                         tick);
     }
-    job.snapshot =
-        std::make_shared<const VerifiedSnapshot>(VerifiedSnapshot{tick, job.view->save_snapshot()});
+    job.snapshot = std::make_shared<const VerifiedSnapshot>(
+        job.reuses_source_snapshot ? VerifiedSnapshot{source_tick, std::move(job.source_snapshot)}
+                                   : VerifiedSnapshot{tick, job.view->save_snapshot()});
   }
   return {};
 }
@@ -72,6 +78,8 @@ std::shared_ptr<ViewJob> SnapshotSource::start_job(const FrameRing& ring) {
     job->frames.push_back(ring.get_frame(tick));
   }
   job->builds_snapshot = std::exchange(is_snapshot_requested_, false);
+  job->reuses_source_snapshot = !job->source_snapshot.empty() && *base_tick >= requested_tick_ &&
+                                job->frames.size() <= kReusedSnapshotLagTicksMax;
   if (job->builds_snapshot) {
     retention_end_tick_ = {ring.get_end_tick().value + kRetentionTickCount};
   }

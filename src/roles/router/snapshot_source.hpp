@@ -20,6 +20,8 @@ struct ViewJob {
   std::optional<view::View> view;
   std::vector<SharedFrame> frames;
   bool builds_snapshot = false;
+  /// `source_snapshot` is recent enough to be the result once it has passed the checks.
+  bool reuses_source_snapshot = false;
 
   SharedSnapshot snapshot;
   std::optional<Error> error;
@@ -40,8 +42,11 @@ class SnapshotSource {
   [[nodiscard]] bool needs_source_snapshot() const;
   /// Takes a replica's snapshot, which is used only if its header equals a verified frame's.
   void add_source_snapshot(Bytes snapshot);
-  /// Makes a later job build a snapshot of the ring's newest tick.
-  void request_snapshot() { is_snapshot_requested_ = true; }
+  /// Makes a later job provide a snapshot of `tick` or a later one, up to the ring's newest.
+  void request_snapshot(Tick tick) {
+    is_snapshot_requested_ = true;
+    requested_tick_ = std::max(requested_tick_, tick);
+  }
 
   /// Returns the work that is due, or null. Returns null until the previous job is finished.
   [[nodiscard]] std::shared_ptr<ViewJob> start_job(const FrameRing& ring);
@@ -61,6 +66,7 @@ class SnapshotSource {
   Tick batch_end_tick_;
   /// The view is kept until the ring has this tick.
   Tick retention_end_tick_;
+  Tick requested_tick_;
   bool is_job_running_ = false;
   bool is_snapshot_requested_ = false;
   std::optional<uint64_t> corruption_seed_;
