@@ -6,6 +6,7 @@
 #include <chrono>
 #include <thread>
 
+#include "app/cli/node_summary.hpp"
 #include "app/cli/operator_link.hpp"
 #include "app/cli/table.hpp"
 #include "base/ids.hpp"
@@ -19,6 +20,8 @@ using Problems = std::vector<std::string>;
 
 using limits::kReplicaCount;
 
+/// A larger cluster is summarized, and only its impaired nodes are listed.
+constexpr size_t kListedNodeCountMax = 40;
 /// A live arena counts as paused after this long without a committed tick.
 constexpr std::chrono::seconds kTickTimeout{2};
 constexpr std::chrono::milliseconds kTickPollInterval{100};
@@ -123,6 +126,24 @@ void print_problems(const Problems& problems) {
   for (const std::string& problem : problems) {
     fmt::print("Problem: {}\n", problem);
   }
+}
+
+void print_nodes(Json nodes) {
+  if (nodes.size() > kListedNodeCountMax) {
+    fmt::print("Nodes by zone and role\n");
+    print_table(summarize_nodes(nodes),
+                {"zone", "role", "node_count", "alive_count", "in_service_count", "busy_core_count",
+                 "replica_count", "viewer_count"});
+    nodes = select_impaired_nodes(nodes);
+    if (nodes.empty()) {
+      return;
+    }
+    fmt::print("\nImpaired nodes\n");
+  } else {
+    fmt::print("Nodes\n");
+  }
+  print_table(nodes, {"id", "role", "zone", "peer_address", "is_alive", "is_degraded",
+                      "is_draining", "busy_core_count", "replica_count", "viewer_count"});
 }
 
 std::string describe_arena_state(const Json& arena) {
@@ -244,13 +265,12 @@ Result<void> show_cluster_status(ApiClient& client, const ConnectionOptions& con
     problems.push_back(store_problem);
   }
   if (prints_json) {
-    cluster->update({{"is_ready", readiness.has_value()}, {"problems", problems}});
+    cluster->update({{"is_ready", readiness.has_value()},
+                     {"problems", problems},
+                     {"node_groups", summarize_nodes(cluster->at("nodes"))}});
     fmt::print("{}\n", cluster->dump());
   } else {
-    fmt::print("Nodes\n");
-    print_table(cluster->at("nodes"),
-                {"id", "role", "zone", "peer_address", "is_alive", "is_degraded", "is_draining",
-                 "busy_core_count", "replica_count", "viewer_count"});
+    print_nodes(cluster->at("nodes"));
     fmt::print("\nPartitions (0 is the controller)\n");
     print_table(cluster->at("partitions"),
                 {"id", "leader_node_id", "member_node_ids", "spare_member_count", "arena_count",
