@@ -18,6 +18,7 @@ from harness.backups import MaintenanceScenario
 from harness.cluster import ExistingCluster
 from harness.forced_recovery import ForcedRecoveryScenario
 from harness.live_restore import LiveRestoreScenario
+from harness.object_store import StoreScenario
 from harness.overload import OverloadScenario
 from harness.power_loss import PowerLossScenario
 from harness.scenario import FaultScenario, Scenario, run_scenario
@@ -35,6 +36,8 @@ VARIANTS = {
     "restore": {"scenario_class": LiveRestoreScenario, "member_count": 3, "spare_count": 0},
     "overload": {"scenario_class": OverloadScenario, "member_count": 3, "spare_count": 0},
 }
+# These run only with --variant, because they take minutes and need scripts/install-minio.
+EXTRA_VARIANTS = {"store": {"scenario_class": StoreScenario, "member_count": 3, "spare_count": 0}}
 # Without --variant, partitions of 5 get only the faults that hit several members.
 DEFAULT_FAULTS = {
     "five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes|gradually|swap|declare"
@@ -45,7 +48,7 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="tests/independent/run", description=__doc__)
     add_option = parser.add_argument
     add_option("--seed", type=int, default=1, help="selects the order and targets of faults")
-    add_option("--variant", choices=VARIANTS, help="run only this cluster")
+    add_option("--variant", choices=VARIANTS | EXTRA_VARIANTS, help="run only this cluster")
     add_option("--rounds", type=int, default=1, help="repetitions of the list of faults")
     add_option("--students", type=int, default=10, help="senders in the busy arena")
     add_option("--faults", default="", help="regular expression of fault names")
@@ -127,13 +130,13 @@ def list_runs(options):
     if options.gateway_url:
         yield {"name": "existing", "scenario_class": Scenario}
     elif options.variant and not options.suite_faults:
-        yield {"name": options.variant, **VARIANTS[options.variant]}
+        yield {"name": options.variant, **(VARIANTS | EXTRA_VARIANTS)[options.variant]}
     else:
         for name in [options.variant] if options.variant else VARIANTS:
             yield {
                 "name": name,
                 "faults": options.faults or DEFAULT_FAULTS.get(name, ""),
-                **VARIANTS[name],
+                **(VARIANTS | EXTRA_VARIANTS)[name],
             }
 
 

@@ -16,6 +16,7 @@ TARGET_TICK_DISTANCE_MAX = 120
 
 class MaintenanceScenario(FaultScenario):
     faults_class = MaintenanceFaults
+    required_events = "archived arena woken", "redirect to a router"
 
     async def run_backups(self):
         """Backups into one directory overlap every fault, and some are killed midway."""
@@ -43,7 +44,7 @@ class MaintenanceScenario(FaultScenario):
     async def inject_faults(self):
         self.backup_directory, self.is_last_backup_due = self.cluster.directory / "backup", False
         if not self.options.faults:
-            self.record.required_events += ["archived arena woken", "redirect to a router"]
+            self.record.required_events += self.required_events
         backups = self.workload.task_group.create_task(self.run_backups())
         await super().inject_faults()
         self.is_last_backup_due = True

@@ -297,6 +297,12 @@ class MaintenanceFaults(Faults):
         arena_ids = {int(re.match(r"\d+", path.name)[0]) for path in paths}
         return [s for s in self.dormant_sessions if s.identity["arena_id"] in arena_ids]
 
+    async def find_partition_leader(self, session):
+        """Does not address the session's arena, which would wake it."""
+        partitions = (await self.api.fetch_json("GET", "/v1/cluster"))["partitions"]
+        partition = partitions[self.partition_ids[session.identity["arena_id"]]]
+        return partition["leader_node_id"] or partition["member_node_ids"][0]
+
     async def interrupt_archival(self):
         """Kills a sequencer while arenas are being archived, and the leaders of waking arenas."""
         if not self.dormant_sessions:
@@ -311,9 +317,7 @@ class MaintenanceFaults(Faults):
         )
         sessions = self.list_archived_sessions()
         for session in sessions:
-            partitions = (await self.api.fetch_json("GET", "/v1/cluster"))["partitions"]
-            partition = partitions[self.partition_ids[session.identity["arena_id"]]]
-            leader_id = partition["leader_node_id"] or partition["member_node_ids"][0]
+            leader_id = await self.find_partition_leader(session)
             waking = self.observer.workload.task_group.create_task(session.resolve_commands())
             await self.sleep_randomly(0.03)
             self.cluster.kill_nodes([leader_id])
