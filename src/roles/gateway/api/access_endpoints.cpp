@@ -274,7 +274,9 @@ void AccessEndpoints::resolve_action(const CallPointer& call, const pb::SavedAct
     const auto status =
         bytes ? std::optional(static_cast<world::CommandStatus>(bytes->front())) : std::nullopt;
     call->respond(api::make_action_response(action, status).map_error([&](Error error) {
-      error.message += fmt::format(": {}", explain_declined_action(command, *status));
+      // Programs read the status from the end of the message.
+      error.message =
+          fmt::format("{}; {}", explain_declined_action(command, *status), error.message);
       return error;
     }));
   };
