@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/coverage.hpp"
+#include "roles/router/frame_verifier.hpp"
 
 namespace tickarena {
 namespace {

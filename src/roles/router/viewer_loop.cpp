@@ -95,7 +95,7 @@ void ViewerLoop::on_websocket_opened(StreamId stream_id) {
 void ViewerLoop::prefetch_messages(std::span<const StreamId> stream_ids) {
   for (const StreamId stream_id : stream_ids) {
     if (const auto found = viewers_.find(stream_id); found != viewers_.end()) {
-      prefetch_line(&found->second.audience);
+      prefetch_bytes(&found->second, kCacheLineSize);
     }
   }
   relay_.prefetch_clients(stream_ids);
