@@ -117,8 +117,8 @@ Capacity compute_capacity(std::span<const LoadedNode> nodes) {
     capacity.hot_cores.limit +=
         kHotThreadUtilizationMax *
         (simulator_load->thread_count() != 0 ? simulator_load->thread_count() : core_count);
-    capacity.replica_age_max =
-        std::max<Duration>(capacity.replica_age_max, simulator_load->replica_age_max_s() * 1s);
+    capacity.has_established_arenas |= simulator_load->is_established();
+    capacity.replica_count += load->replica_count();
     congestion_durations_ms.push_back(simulator_load->congestion_duration_ms());
   }
   if (!congestion_durations_ms.empty() && 2 * (capacity.cores.reserved + other_role_core_count) >

@@ -38,8 +38,9 @@ struct Capacity {
   /// For how long most simulators' ticks have been queueing. 0 while the cluster uses less than
   /// half of its limit, since fewer arenas would not end that delay.
   Duration congestion_duration{};
-  /// Of the oldest replica.
-  Duration replica_age_max{};
+  /// False in a cold start, which has no class to protect.
+  bool has_established_arenas = false;
+  uint64_t replica_count = 0;
 };
 
 /// Counts shared cores once, and leaves room for two replicas of every arena after the loss of any

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kHoldDetectionDelay = 200ms;
 /// After this, the measured cost limits the reservation, so that an overestimate ends.
 constexpr Duration kStartDuration = 1500ms;
+constexpr Duration kEstablishedAge = 8s;
 /// A class's cost can double within this time.
 constexpr Duration kGrowthDuration = 30s;
 
@@ -27,7 +28,7 @@ void LoadReporter::add_usage(ArenaId arena_id, const ReplicaUsage& usage, Instan
                              pb::SimulatorLoad& load) {
   Reservation& reservation = replicas_.at(arena_id);
   const Duration age = now - reservation.assigned_at;
-  load.set_replica_age_max_s(std::max<uint32_t>(load.replica_age_max_s(), age / 1s));
+  old_replica_count_ += age >= kEstablishedAge ? 1 : 0;
   if (std::exchange(reservation.committed_tick, usage.committed_tick) != usage.committed_tick) {
     reservation.ticked_at = now;
   }
@@ -54,6 +55,9 @@ void LoadReporter::add_usage(ArenaId arena_id, const ReplicaUsage& usage, Instan
 
 void LoadReporter::add_congestion(const DurationHistogram& tick_ages, Instant now,
                                   pb::SimulatorLoad& load) {
+  is_established_ = 2 * std::exchange(old_replica_count_, 0) > replicas_.size() ||
+                    (is_established_ && !replicas_.empty());
+  load.set_is_established(is_established_);
   load.set_congestion_duration_ms(congestion_.measure_congestion(tick_ages, now) / 1ms);
 }
 

@@ -22,6 +22,7 @@ class LoadReporter {
 
   /// Adds the replica of `arena_id` to `load`. Call it for each replica in each report.
   void add_usage(ArenaId arena_id, const ReplicaUsage& usage, Instant now, pb::SimulatorLoad& load);
+  /// Ends each report.
   void add_congestion(const DurationHistogram& tick_ages, Instant now, pb::SimulatorLoad& load);
 
  private:
@@ -36,6 +37,9 @@ class LoadReporter {
 
   boost::unordered_flat_map<ArenaId, Reservation, std::hash<ArenaId>> replicas_;
   CongestionMeter congestion_;
+  /// In the current report.
+  size_t old_replica_count_ = 0;
+  bool is_established_ = false;
 };
 
 }  // namespace tickarena

@@ -14,16 +14,16 @@ namespace {
 constexpr Duration kLoadReportDelay = 400ms;
 /// The calls of set_capacity() in that time.
 constexpr double kUpdatesPerReportDelay = 3;
-/// Without a replica of this age, the cluster is in a cold start and has no class to protect.
-constexpr Duration kEstablishedAge = 8s;
 constexpr Duration kClosingCongestionDuration = 400ms;
 /// Exceeds the congestion after a failover.
 constexpr Duration kSheddingCongestionDuration = 1200ms;
 /// Each step holds a quarter of the revocable arenas, and then waits for its effect.
 constexpr Duration kSheddingInterval = 500ms;
 constexpr Duration kRevocableDuration = 60s;
-/// For this long after shedding, one arena starts at a time.
+/// For this long after shedding, the arenas grow by at most kPacedGrowth per kLoadReportDelay.
 constexpr Duration kPacingDuration = 30s;
+constexpr double kPacedGrowth = 0.02;
+constexpr Duration kLogInterval = 5s;
 
 double get_arena_core_count(Duration tick_cost) {
   return limits::kReplicaCount * get_replica_core_count(tick_cost);
@@ -58,6 +58,15 @@ void AdmissionQueue::set_capacity(const Capacity& capacity, double share, double
   for (auto next = waiting_tickets_.begin(); next != waiting_tickets_.end() && !is_blocked_;) {
     try_admit(*next++, draw, now);
   }
+  if (!waiting_tickets_.empty() && now >= logged_at_ + kLogInterval) {
+    logged_at_ = now;
+    spdlog::info(
+        "{} arenas wait for capacity: cores={:.1f}/{:.1f} hot_cores={:.1f}/{:.1f} "
+        "memory_mib={:.0f}/{:.0f} congestion_ms={} is_closed={}",
+        waiting_tickets_.size(), capacity.cores.reserved, capacity.cores.limit,
+        capacity.hot_cores.reserved, capacity.hot_cores.limit, capacity.memory_mib.reserved,
+        capacity.memory_mib.limit, capacity.congestion_duration / 1ms, capacity.is_closed);
+  }
 }
 
 void AdmissionQueue::request_admission(AdmissionTicket& ticket, Duration expected_tick_cost,
@@ -72,16 +81,13 @@ void AdmissionQueue::request_admission(AdmissionTicket& ticket, Duration expecte
   try_admit(ticket, /*draw=*/0, now);
 }
 
-bool AdmissionQueue::has_established_arenas() const {
-  return capacity_.replica_age_max >= kEstablishedAge;
-}
-
 void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now) {
   UnreportedLoad unreported;
   for (const UnreportedLoad& load : unreported_loads_) {
     unreported.core_count += load.core_count;
     unreported.hot_core_count += load.hot_core_count;
     unreported.memory_mib += load.memory_mib;
+    unreported.replica_count += load.replica_count;
   }
   const double core_count = get_arena_core_count(ticket.tick_cost_);
   const double hot_core_count = ticket.tick_cost_ >= kHotTickCost ? core_count : 0;
@@ -95,8 +101,11 @@ void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now
   }
   is_blocked_ |=
       capacity_.is_closed ||
-      (has_established_arenas() && capacity_.congestion_duration >= kClosingCongestionDuration) ||
-      (now < shed_at_ + kPacingDuration && unreported.core_count > 0) ||
+      (capacity_.has_established_arenas &&
+       capacity_.congestion_duration >= kClosingCongestionDuration) ||
+      (now < shed_at_ + kPacingDuration &&
+       unreported.replica_count >
+           kPacedGrowth * share_ * static_cast<double>(capacity_.replica_count)) ||
       !fits_budget(capacity_.cores, share_, unreported.core_count, core_count, draw) ||
       !fits_budget(capacity_.memory_mib, share_, unreported.memory_mib, memory_mib, draw);
   if (is_blocked_) {
@@ -105,7 +114,7 @@ void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now
   ticket.unlink();
   ticket.waiting_since_ = kNever;
   ticket.admitted_at_ = now;
-  if (has_established_arenas()) {
+  if (capacity_.has_established_arenas) {
     revocable_tickets_.push_back(ticket);
   }
   UnreportedLoad& load = unreported_loads_.back();
@@ -113,6 +122,7 @@ void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now
   load.core_count += core_count;
   load.hot_core_count += hot_core_count;
   load.memory_mib += memory_mib;
+  load.replica_count += limits::kReplicaCount;
 }
 
 void AdmissionQueue::shed_arenas(Instant now) {

@@ -55,9 +55,9 @@ class AdmissionQueue {
     double core_count = 0;
     double hot_core_count = 0;
     double memory_mib = 0;
+    double replica_count = 0;
   };
 
-  [[nodiscard]] bool has_established_arenas() const;
   /// Admits the waiting `ticket` if it fits and no earlier one lacks a resource that it needs.
   void try_admit(AdmissionTicket& ticket, double draw, Instant now);
   void shed_arenas(Instant now);
@@ -76,6 +76,7 @@ class AdmissionQueue {
   /// One element per recent set_capacity().
   std::deque<UnreportedLoad> unreported_loads_{1};
   Instant shed_at_ = Instant::min();
+  Instant logged_at_ = Instant::min();
 };
 
 }  // namespace tickarena

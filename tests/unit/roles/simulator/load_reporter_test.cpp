@@ -25,5 +25,29 @@ TEST(SimulatorReservation, FadesToTheMeasuredCostAndEndsWhileTheArenaIsHeld) {
   EXPECT_EQ(get_load(31s, 1800).hot_core_count(), 0);
 }
 
+TEST(SimulatorReservation, ColdStartLastsUntilMostReplicasAreEightSecondsOld) {
+  LoadReporter reporter;
+  Instant now{1h};
+  pb::ReplicaAssignment assignment;
+  const auto run_second = [&](int new_replica_count) {
+    for (; new_replica_count > 0; --new_replica_count) {
+      assignment.set_arena_id(assignment.arena_id() + 1);
+      reporter.add_replica(assignment, now);
+    }
+    now += 1s;
+    pb::SimulatorLoad load;
+    for (uint64_t arena_id = 1; arena_id <= assignment.arena_id(); ++arena_id) {
+      reporter.add_usage({arena_id}, {}, now, load);
+    }
+    reporter.add_congestion({}, now, load);
+    return load.is_established();
+  };
+  for (int second = 0; second < 14; ++second) {
+    EXPECT_FALSE(run_second(1));
+  }
+  EXPECT_TRUE(run_second(0));
+  EXPECT_TRUE(run_second(100));
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -91,7 +91,7 @@ TEST_F(AdmissionOrder, ArenaThatExceedsTheLimitStartsAlone) {
 }
 
 TEST_F(AdmissionOrder, ArenasThatProveTooHotAreHeldInOneStep) {
-  capacity.replica_age_max = 1min;
+  capacity.has_established_arenas = true;
   request_admissions({});
   for (size_t index = 0; index < 7; ++index) {
     tickets.at(index).set_tick_cost(5ms);
@@ -105,13 +105,13 @@ TEST_F(AdmissionOrder, ArenasThatProveTooHotAreHeldInOneStep) {
 TEST_F(AdmissionOrder, CongestionNeitherDelaysNorShedsAColdStart) {
   capacity.congestion_duration = 5s;
   request_admissions(10us);
-  capacity.replica_age_max = 20s;
+  capacity.has_established_arenas = true;
   advance_time(20s);
   EXPECT_EQ(format_states(), "AAAAAAAA");
 }
 
 TEST_F(AdmissionOrder, LastingCongestionShedsTheNewestArenasWhichResumeInOrder) {
-  capacity.replica_age_max = 1min;
+  capacity.has_established_arenas = true;
   request_admissions(10us);
   capacity.congestion_duration = 2s;
   advance_time(2s);
@@ -120,6 +120,9 @@ TEST_F(AdmissionOrder, LastingCongestionShedsTheNewestArenasWhichResumeInOrder) 
   capacity.congestion_duration = {};
   advance_time(1s);
   EXPECT_EQ(format_states(), "AAAAAwww");
+  capacity.replica_count = 200;
+  advance_time(1s);
+  EXPECT_EQ(format_states(), "AAAAAAAw");
 }
 
 }  // namespace
