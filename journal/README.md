@@ -40,6 +40,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [migration](migration.md): confirming old directories and backups instead of inferring their origin.
 - [full-disks](full-disks.md): keeping the WAL's reserve for deletions.
 - [owner-directory](owner-directory.md): a home partition for each owner's list, quotas and idempotency keys.
+- [object-store](object-store.md): packs of one arena, logged intents, and deletion without listings.
 - [stored-arenas](stored-arenas.md): archival, no blob index, backup and retention.
 - [experiments](experiments.md): experiments as references to history, forks and the file format.
 

@@ -245,13 +245,15 @@ class PosixFileSystem final : public FileSystem {
  private:
   /// Makes each component of the relative path `directory` durable, once per process.
   Result<void> prepare_directory(const fs::path& directory) {
-    // Another thread must not see a directory that exists but is not durable yet.
-    const std::lock_guard lock(creation_mutex_);
+    std::unique_lock lock(creation_mutex_);
     fs::path prefix = root_;
     for (const fs::path& component : directory) {
       prefix /= component;
       if (!durable_directories_.contains(prefix)) {
+        // Threads that race for one directory each sync it, so none sees it before it is durable.
+        lock.unlock();
         TICKARENA_RETURN_IF_ERROR(create_directories_durably(prefix));
+        lock.lock();
         durable_directories_.insert(prefix);
       }
     }

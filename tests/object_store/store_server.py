@@ -6,6 +6,7 @@ import http.server
 import os
 import secrets
 import socket
+import ssl
 import subprocess
 import threading
 import time
@@ -26,6 +27,7 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         store, fault = self.server, self.server.fault
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         store.request_count += 1
+        store.upload_bytes_max = max(store.upload_bytes_max, len(body))
         time.sleep(store.latency_s)
         if fault == "down":
             self.close_connection = True
@@ -72,7 +74,8 @@ class StoreServer(http.server.ThreadingHTTPServer):
         # One of "", "down", "full", "no_bucket" and "wrong_bytes".
         self.fault = ""
         self.latency_s = 0.0
-        self.request_count = 0
+        self.request_count = self.upload_bytes_max = 0
+        self.tls_context: ssl.SSLContext | None = None
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.minio_address = f"127.0.0.1:{listener.getsockname()[1]}"
 
@@ -102,6 +105,28 @@ class StoreServer(http.server.ThreadingHTTPServer):
         self.server_close()
         self.process.kill()
         self.process.wait()
+
+    def enable_tls(self) -> Path:
+        """Returns the self-signed certificate that later connections get."""
+        certificate, key = self.directory / "store.crt", self.directory / "store.key"
+        command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=store".split()
+        command += [
+            "-addext",
+            "subjectAltName=IP:127.0.0.1",
+            f"-out={certificate}",
+            f"-keyout={key}",
+        ]
+        subprocess.run(command, check=True, capture_output=True)
+        self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self.tls_context.load_cert_chain(certificate, key)
+        self.endpoint = self.endpoint.replace("http:", "https:")
+        return certificate
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        if self.tls_context:
+            request = self.tls_context.wrap_socket(request, server_side=True)
+        with request:
+            super().finish_request(request, client_address)
 
     def handle_error(self, *arguments: Any) -> None:
         """Killed sequencers reset their connections."""

@@ -217,6 +217,26 @@ class ObjectStoreTest(BackupClusterTest):
 
         await wait_until(is_bucket_empty)
 
+    async def test_large_pack_is_uploaded_over_tls_only_to_a_trusted_server(self):
+        certificate = self.store.enable_tls()
+        await self.configure_sequencers(self.store.format_configuration())
+        body = {"name": "a", "scene": {"kind": "field", "bodies": 4000}}
+        arena_id = (await self.call(self.admin, "POST", "/v1/arenas", body))["id"]
+        await self.pause_arena(arena_id)
+        for tick in range(2, 12):
+            await self.pause_arena(arena_id)
+            body = {"name": str(tick), "first_tick": tick, "last_tick": tick}
+            await self.call(self.admin, "POST", f"/v1/arenas/{arena_id}/experiments", body)
+        replay = await self.check_command("replay", f"{arena_id}:5")
+        await self.wait_for_problem("certificate")
+        self.assertEqual(self.store.request_count, 0)
+        table = self.store.format_configuration() + f'ca_file = "{certificate}"'
+        await self.configure_sequencers(table)
+        await self.wait_for_eviction()
+        # Above this size, libcurl waits for the status 100.
+        self.assertGreater(self.store.upload_bytes_max, 1 << 20)
+        self.assertEqual(await self.check_command("replay", f"{arena_id}:5"), replay)
+
     async def test_environment_supplies_no_proxy(self):
         proxy = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         url = f"http://127.0.0.1:{proxy.getsockname()[1]}"

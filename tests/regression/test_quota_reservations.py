@@ -69,3 +69,18 @@ class ElectionQuotaTest(LastArenaTest):
         self.cluster.start_nodes(self.cluster.sequencers)
         await self.wait_for_redundancy()
         self.assertEqual(await self.create_arena_and_finish_import(), ARENA_COUNT_MAX)
+
+
+class ConfiguredQuotaTest(AccessTest):
+    async def test_gateway_applies_its_configured_quota(self):
+        cluster = self.cluster
+        cluster.kill_nodes(cluster.gateways)
+        for node_id in cluster.gateways:
+            with cluster.get_configuration_path(node_id).open("a") as file:
+                file.write("arenas_per_teacher = 2\n")
+        cluster.start_nodes(cluster.gateways)
+        await self.wait_for_cluster()
+        owner = await self.create_account("ada")
+        body = {"name": "a", "scene": {}}
+        errors = [await self.get_error(owner, "POST", "/v1/arenas", body) for _ in range(3)]
+        self.assertEqual(errors, [None, None, "limit_exceeded"])

@@ -47,6 +47,21 @@ class CertificateObserver final : private ClusterObserver {
   const Runtime& runtime_;
 };
 
+/// Reports the disk's use, by which gateways place new arenas.
+class DiskObserver final : private ClusterObserver {
+ public:
+  DiskObserver(ClusterClient& cluster, const ProcessMonitor& monitor) : monitor_(monitor) {
+    cluster.add_observer(*this);
+  }
+
+ private:
+  void add_load(pb::NodeReport& report) override {
+    report.mutable_load()->set_disk_used_percent(monitor_.get_disk_used_percent());
+  }
+
+  const ProcessMonitor& monitor_;
+};
+
 /// Logs the result, and returns whether it is a success.
 bool reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
   if (const Result<void> result = runtime.reload_certificates(); !result) {
@@ -215,6 +230,7 @@ Result<void> run_node(const std::string& config_file) {
   TICKARENA_RETURN_IF_ERROR(node);
   const auto certificate_observer =
       std::make_unique<CertificateObserver>((*node)->get_cluster(), runtime);
+  const auto disk_observer = std::make_unique<DiskObserver>((*node)->get_cluster(), monitor);
   const SignalListener reload_listener(SIGHUP, [&](const siginfo_t& request) {
     TokenAuthority* authority = (*node)->find_token_authority();
     answer_reload(request, {.has_certificates = reload_certificates(runtime, monitor),

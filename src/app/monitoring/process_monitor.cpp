@@ -91,6 +91,13 @@ void ProcessMonitor::run_sampling(const std::stop_token& stop_token) {
   }
 }
 
+uint32_t ProcessMonitor::get_disk_used_percent() const {
+  const std::lock_guard lock(mutex_);
+  const uint64_t capacity_bytes = sample_.disk_capacity_bytes;
+  return 100 * (capacity_bytes - std::min(capacity_bytes, sample_.disk_available_bytes)) /
+         std::max<uint64_t>(capacity_bytes, 1);
+}
+
 void ProcessMonitor::report_limits() const {
   const ProcessUsage usage = measure_process_usage();
   uint64_t listen_backlog = kListenBacklogRecommended;

@@ -22,6 +22,8 @@ class ProcessMonitor {
   /// Logs a warning for each limit of the host that will hurt the node.
   void report_limits() const;
   void write_metrics(MetricWriter& writer) const;
+  /// Of the data directory's file system; 0 without one.
+  [[nodiscard]] uint32_t get_disk_used_percent() const;
 
  private:
   struct Sample {

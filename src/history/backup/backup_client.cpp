@@ -8,7 +8,8 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
-constexpr size_t kThreadCountMax = 8;
+/// Each thread mostly waits for a commit, a sync or the object store.
+constexpr size_t kThreadCountMax = 48;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kNoQuorum || code == ErrorCode::kUnavailable ||

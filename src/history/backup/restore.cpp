@@ -33,6 +33,9 @@ constexpr int kReservationAttemptCountMax = 60;
 /// Keeps a request within the limit of 15 MiB, even with the longest subjects and names.
 constexpr int kParticipantsPerRequest = 8192;
 
+/// A partition restores this many arenas at a time, whose entries share the syncs of its log.
+constexpr size_t kQueueCountPerPartition = 4;
+
 using Entries = std::vector<std::string>;
 
 Result<Entries> select_entries(BackupDirectory& directory, const std::vector<uint64_t>& arena_ids) {
@@ -141,13 +144,15 @@ Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revoc
   return result;
 }
 
-/// Returns the entries for each partition.
+/// Returns queues of entries. The queue at `index` is for partition `index % partition_count + 1`.
 std::vector<Entries> assign_entries(const Entries& entries, uint32_t partition_count) {
-  std::vector<Entries> queues(partition_count);
+  std::vector<Entries> queues(partition_count * kQueueCountPerPartition);
   for (const std::string& entry : entries) {
     // A function of the id alone, so that a repetition continues in the same partition.
-    queues[(get_partition_id(get_blob_arena_id(entry)).value - 1) % partition_count].push_back(
-        entry);
+    const ArenaId arena_id = get_blob_arena_id(entry);
+    queues[(get_partition_id(arena_id).value - 1) % partition_count +
+           get_serial_number(arena_id) % kQueueCountPerPartition * partition_count]
+        .push_back(entry);
   }
   return queues;
 }
@@ -489,8 +494,8 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   TICKARENA_RETURN_IF_ERROR(run_in_parallel(
       client.get_endpoint(), queues.size(), [&](ApiClient& worker, size_t index) -> Result<void> {
         for (const std::string& entry : queues[index]) {
-          TICKARENA_RETURN_IF_ERROR(
-              restore.restore_entry(worker, entry, {static_cast<uint32_t>(index + 1)}));
+          TICKARENA_RETURN_IF_ERROR(restore.restore_entry(
+              worker, entry, {static_cast<uint32_t>(index % *partition_count + 1)}));
         }
         return {};
       }));

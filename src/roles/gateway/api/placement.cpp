@@ -14,6 +14,11 @@ namespace {
 constexpr double kUtilizationMax = 0.85;
 constexpr Duration kJoinCountHalfLife = 2s;
 
+/// A partition with a member above this gets new arenas only if all others have a fuller one.
+constexpr uint32_t kDiskUsedPercentMax = 80;
+/// Smaller differences between such disks do not count, so that the load is still spread.
+constexpr uint32_t kDiskUsedPercentStep = 5;
+
 /// Relative costs for a partition.
 constexpr double kLiveArenaCost = 10;
 constexpr double kCommandPerSecondCost = 0.1;
@@ -140,7 +145,14 @@ std::optional<PartitionId> PartitionSelector::select_partition(
   if (std::exchange(map_sequence_, map.sequence()) != map.sequence()) {
     creation_counts_.clear();
   }
-  std::vector<std::tuple<bool, double, PartitionId>> candidates;
+  std::map<uint32_t, uint32_t> disk_penalties;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    if (const uint32_t percent = node.load().disk_used_percent(); percent > kDiskUsedPercentMax) {
+      disk_penalties[node.description().node_id()] =
+          1 + (percent - kDiskUsedPercentMax) / kDiskUsedPercentStep;
+    }
+  }
+  std::vector<std::tuple<bool, uint32_t, double, PartitionId>> candidates;
   for (const pb::PartitionEntry& partition : map.partitions()) {
     const PartitionId partition_id{partition.partition_id()};
     const pb::PartitionLoad& load = partition.load();
@@ -148,8 +160,14 @@ std::optional<PartitionId> PartitionSelector::select_partition(
     const double cost = load.arena_count() + kLiveArenaCost * load.live_arena_count() +
                         kCommandPerSecondCost * load.commands_per_s() +
                         creation_counts_[partition_id] + random_.draw_fraction();
+    uint32_t disk_penalty = 0;
+    for (const uint32_t node_id : partition.desired_node_ids()) {
+      if (const auto penalty = disk_penalties.find(node_id); penalty != disk_penalties.end()) {
+        disk_penalty = std::max(disk_penalty, penalty->second);
+      }
+    }
     candidates.emplace_back(
-        !has_leader(partition_id),
+        !has_leader(partition_id), disk_penalty,
         partition_id == home_id ? kHomeCostFactor * cost - kHomeCostOffset : cost, partition_id);
   }
   if (candidates.empty()) {

@@ -42,8 +42,9 @@ class PartitionSelector {
  public:
   explicit PartitionSelector(uint64_t seed) : random_(seed) {}
 
-  /// Prefers the partitions for which `has_leader` returns true, and among those `home_id`, unless
-  /// its load is clearly higher. Returns nothing if `map` has no partition.
+  /// Prefers the partitions for which `has_leader` returns true, then those with disk space, and
+  /// among those `home_id`, unless its load is clearly higher. Returns nothing if `map` has no
+  /// partition.
   [[nodiscard]] std::optional<PartitionId> select_partition(
       const pb::ClusterMap& map, const std::function<bool(PartitionId)>& has_leader,
       PartitionId home_id = {});

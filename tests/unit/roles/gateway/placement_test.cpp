@@ -132,6 +132,28 @@ TEST(RouterSelector, KeepsTheArenasOfAPartitionInItsNeighborhood) {
   EXPECT_THAT(counts.size(), AllOf(Ge(4), Le(6)));
 }
 
+TEST(PartitionSelector, AvoidsPartitionsWithANearlyFullDisk) {
+  pb::ClusterMap map;
+  for (uint32_t id = 1; id <= 2; ++id) {
+    map.add_nodes()->mutable_description()->set_node_id(id);
+    map.add_partitions()->set_partition_id(id);
+    map.mutable_partitions()->rbegin()->add_desired_node_ids(id);
+  }
+  map.mutable_partitions(1)->mutable_load()->set_arena_count(1000);
+  const auto select_partition = [&](uint32_t first_percent, uint32_t second_percent) {
+    map.mutable_nodes(0)->mutable_load()->set_disk_used_percent(first_percent);
+    map.mutable_nodes(1)->mutable_load()->set_disk_used_percent(second_percent);
+    return PartitionSelector(1)
+        .select_partition(map, [](PartitionId) { return true; })
+        .value()
+        .value;
+  };
+  EXPECT_EQ(select_partition(80, 10), 1);
+  EXPECT_EQ(select_partition(81, 10), 2);
+  EXPECT_EQ(select_partition(95, 85), 2);
+  EXPECT_EQ(select_partition(86, 85), 1);
+}
+
 TEST(PartitionSelector, FillsLightPartitionsThatHaveALeader) {
   pb::ClusterMap map;
   for (uint32_t partition_id = 1; partition_id <= 4; ++partition_id) {

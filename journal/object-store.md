@@ -1,0 +1,27 @@
+# Object store
+
+A class writes 15.5 MB an hour to each of three sequencers, which reread all of it at every start. A school year of 20,000 classes
+would leave 5 TB on each. Only one design was built; the alternatives below were rejected on paper.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What shares an object? | The blobs of one arena | Many arenas: fewer requests, but a deleted arena's names would stay until a compaction, which needs reference counts and rewrites |
+| Where are the locations? | Packed columns in the arena's record, about 19 bytes per blob; only pack ids in the catalog | An index of all blobs: it grows with the history, in memory and in snapshots |
+| What stays local? | What wakes a recently used arena, by age, on all members | A disk cache by size: members would hold different files, and the audit compares them with replicated state |
+| A woken arena's blobs | The leader logs them back | Each member fetches them: a replacement would then need the store |
+| Orphans | An intent precedes each upload; a new leadership releases the open ones | Listing the bucket: a forced recovery or a copy of the disks can lack a reference |
+| Client | Blocking libcurl on two thread pools, so that hung uploads delay no read | The multi interface on the event loop: signing and TLS would share the thread of the ticks |
+
+An eviction increments `archival_count`. Otherwise a load that had read the local record could be applied after the eviction, and the
+arena would expect files that were deleted. Intents and commits use the WAL's reserve, because only they free disks that filled while the
+store was down. Three reads with the same wrong bytes make a blob lost; varying ones make it unavailable.
+
+Local files keep their names. Naming them by digest would remove the quarantine's rules for repeated names, but changes the format of every
+stored blob, and members may compress one blob differently. Only blobs in the store have digests in replicated state.
+
+## What failed
+
+The audit of an archived arena expected its stored blobs on the disk, so the member never became ready. Two of the first 55 or so simulated runs
+with a store found it, and no scenario test had.
