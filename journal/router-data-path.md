@@ -44,7 +44,24 @@ control counts on every watching router's progress.
 While 125 arenas of 4,950 bodies started, the routers spent a tenth of their time encoding snapshots that they had just decoded. A replica's snapshot
 that matches a verified view hash is now passed on as it is, if it is recent enough. The router still decodes it first.
 
+## Results
+
+One run each on 32 idle cores, with only the first table of changes. Other roles and the generator changed too, and no row above was timed alone:
+on the shared development machine, equal runs differed by more than any of them gains.
+
+| Workload | Router cores: 0.3.0 / now / target | Student p99, ms | Generator cores |
+|---|---|---|---|
+| `class_period --tls` | 7.0 / 5.8 / 4.5 | 22.3 | 6.7 |
+| `hot_arena --tls` | 4.3 to 4.6 / 3.9 / 3 | 22.1 | 4.7 |
+| `school_day` | now 8.1 | 143 | 8.1 |
+| `full_arenas` | now 6.6 | 99 | 5.7 |
+
+The last two still saturate the machine.
+
 ## What remains
+
+`send` takes 39% of a router's time, and about half of that is the client's receive path. Half of the generator's time is in the kernel, and no function of
+its own exceeds 3%, although it now polls a client once per read and prefetches each batch of clients.
 
 Sleeping takes 13 to 24% of a lightly loaded router. A loop wakes for each command, although most are not needed for several milliseconds.
 One `epoll` set per phase could leave them unread until shortly before their deadline. It was not built: reading once per tick, which bounds

@@ -60,6 +60,15 @@ TEST_F(ReactorTest, TaskPostedByATaskRunsInTheNextBatchWithoutAWait) {
   EXPECT_EQ(order, "12");
 }
 
+TEST_F(ReactorTest, AnotherThreadEndsAWaitAtItsDeadline) {
+  for (const Duration delay : {-1ms, 5ms}) {
+    const Instant deadline = std::chrono::steady_clock::now() + delay;
+    const std::jthread thread([&] { reactor.wake_at(deadline); });
+    EXPECT_TRUE(reactor.dispatch_batch(/*may_wait=*/true));
+    EXPECT_GE(std::chrono::steady_clock::now(), deadline);
+  }
+}
+
 TEST_F(ReactorTest, TimedTasksSurviveAnEarlierExpiry) {
   std::string order;
   reactor.post_at(start + 20ms, [&] { order += "2"; });

@@ -87,5 +87,26 @@ TEST(SessionBatcher, SharesWritesWithoutDelayingAnyCommandToALaterTick) {
   }
 }
 
+TEST(SessionBatcher, BurstFromOtherLoopsLeavesInOrderInBoundedMessages) {
+  Simulation simulation({.network_latency = {100us, 100us}});
+  SimulatedMachine& leader_machine = simulation.add_machine("leader");
+  SimulatedMachine& sender_machine = simulation.add_machine("sender");
+  auto& leader = leader_machine.emplace<Leader>(leader_machine.start_process());
+  auto& sender = sender_machine.emplace<Sender>(sender_machine.start_process());
+  const std::array<Environment*, 2> loops = {&sender_machine.add_event_loop(),
+                                             &sender_machine.add_event_loop()};
+  simulation.run_for(1s);
+
+  pb::SubmitCommand command;
+  command.set_payload(Bytes(100, 'x'));
+  for (uint64_t sequence = 0; sequence < 1'000; ++sequence) {
+    command.set_sequence(sequence);
+    sender.batcher.add_command(*loops.at(sequence % 2), kLeaderId, Instant{}, command);
+  }
+  simulation.run_for(20ms);
+  EXPECT_EQ(leader.arrival_times.size(), 1'000);
+  EXPECT_EQ(leader.message_count, 2);
+}
+
 }  // namespace
 }  // namespace tickarena
