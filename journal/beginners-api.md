@@ -34,14 +34,16 @@ The line follower of the examples was chosen offline as well. Wheel speeds of 1.
 `BoundSimulation` is a replica's `FrameProducer` behind the C interface of a live client, so a program reads the same quantized view as it would live.
 The scene compiler and exporter add 0.3 MB to the WebAssembly module, which is now 2.2 MB.
 
-Steps per second of CPU time from Python, `maze` with one rover, three runs on a machine at a load average of 30:
+`bench/clients/simulation.py`: steps per second of CPU time from Python, in `maze` with one rover, three runs on a machine at a load average of 128.
 
-| Loop | Steps/s |
+| A reading of 8 rays and a drive | Steps/s |
 |---|---|
-| `step()` alone, a drive every 100 | 114,000 to 119,000 |
-| A drive and a reading of 8 rays at every step | 17,300 to 18,200 |
+| Every 100 ticks | 145,000 to 148,000 |
+| Every 3 | 42,500 to 43,200 |
+| Every 2, the limit of a live arena | 30,500 to 31,000 |
+| Every tick | 17,700 to 18,600 |
 
-The second is Python's own cost: formatting the command, its future, and the reading's named tuples. Fast paths for numbers and rays gained 3%.
+The last misses 20,000. Most of its time is Python's own: formatting the command, its future, and the reading's named tuples. Fast paths for numbers and rays gained 3%.
 
 ## Python without `await`
 

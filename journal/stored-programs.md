@@ -22,4 +22,4 @@ The price is memory in each sequencer while the arena is resident, hence 4 MiB p
 - The page never asks a student to resolve a conflict. It saves the losing text as a further program.
 - Results have the reports only on request, so that by default they equal those that `tickarena replay` computes from a file.
 
-The simulation's `ProgramWriter` races saves and reads through all gateways under its faults.
+The simulation's `ProgramWriter` races saves and reads through all gateways under its faults. With the version check removed, 5 of 6 seeds fail.

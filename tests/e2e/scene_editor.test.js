@@ -52,8 +52,10 @@ test("a teacher draws a delivery lesson, previews it, and creates its arena", as
   await dragWorld(page, { x: 2, y: -1 }, { x: 4, y: 1 });
   await page.getByLabel("Rule").selectOption("Depot: deliver crates and balls");
   await page.getByLabel("Title").fill("Post <office>");
-  await page.getByLabel("Title").blur();
-  await page.waitForFunction(() => arena.getMatch().title);
+  await page.getByLabel("Instructions").pressSequentially("sad!");
+  await page.keyboard.press("Backspace");
+  await page.getByLabel("Instructions").blur();
+  await page.waitForFunction(() => arena.getMatch().instructions === "sad");
   await saveScreenshot(page, "scene-editor");
 
   const text = await readFile(await downloadWithButton(page, "Download"), "utf8");

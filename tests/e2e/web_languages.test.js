@@ -1,6 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, joinInBrowser, saveScreenshot, useClusterAndBrowser } from "./browser.js";
+import { Api, joinArena } from "tickarena";
+import {
+  clickButton,
+  joinInBrowser,
+  saveScreenshot,
+  useClusterAndBrowser,
+  waitForText,
+} from "./browser.js";
 
 const fixture = useClusterAndBrowser();
 const SCENE = { kind: "empty", rover_starts: [{ position: [0, 0] }] };
@@ -60,6 +67,8 @@ print(sorted([robot.measure_distance(a) > 1 for a in (0, 90)], key=lambda v: v),
 
   for (const [faultySource, expected] of [
     ["def f():\n    robot.wait_seconds(0)\n    1 / 0\nf()", /^Line 3: ZeroDivisionError/],
+    ["input('Name?')", /^Line 1: OSError: .*no keyboard input/],
+    ["class A:\n  @property\n  def p(self): robot.stop_wheels()", /^Line 3: SyntaxError/],
     ["x = 1\nif x\n    pass", /^Line 2: SyntaxError/],
     ["\nrobot.drive_distance('far')", /^Line 2: ValueError: distance=far must be a number/],
     ["\n\nrobot.turn_degrees(angle=3)", /^Line 3: TypeError: turn_degrees\(\) takes/],
@@ -115,4 +124,45 @@ test("blocks are dragged from the toolbox, run, kept, and marked on an error", a
   await page.reload();
   await clickButton(page, "Code");
   await findBlock("robot_set_wheel_speeds").getByText("11").waitFor();
+});
+
+test("a function of blocks may wait, and its stored blocks open on another device", async (t) => {
+  const links = await fixture.cluster.createArena(SCENE);
+  const arena = await joinArena(links.student, { name: "Ada" });
+  t.after(() => arena.close());
+  const makeNumber = (value) => ({ block: { type: "math_number", fields: { NUM: value } } });
+  const distance = { block: { type: "variables_get", fields: { VAR: { id: "distance" } } } };
+  const definition = {
+    type: "procedures_defreturn",
+    fields: { NAME: "robot" },
+    extraState: { params: [{ name: "distance", id: "distance" }] },
+    inputs: {
+      STACK: { block: { type: "robot_drive_distance", inputs: { F2: distance } } },
+      RETURN: { block: { type: "robot_get_pose" } },
+    },
+  };
+  const call = {
+    type: "procedures_callreturn",
+    extraState: { name: "robot", params: ["distance"] },
+    inputs: {
+      ARG0: {
+        block: { type: "math_random_int", inputs: { FROM: makeNumber(1), TO: makeNumber(1) } },
+      },
+    },
+  };
+  const rounded = { block: { type: "math_round", inputs: { NUM: { block: call } } } };
+  const blocks = [definition, { type: "text_print", y: 200, inputs: { TEXT: rounded } }];
+  const source = JSON.stringify({
+    variables: [{ name: "distance", id: "distance" }],
+    blocks: { blocks },
+  });
+  const api = new Api({ baseUrl: arena.baseUrl, token: arena.identityToken });
+  await api.createProgram(links.id, { name: "Functions", language: "blocks", source });
+  const link = `${fixture.cluster.url}/#token=${arena.identityToken}`;
+  const [page] = await joinInBrowser(t, fixture.browser, [link]);
+  await clickButton(page, "Code");
+  await waitForText(page, "Functions: version 1 saved");
+  assert.equal(await runProgram(page), "1\nFinished.");
+  await saveScreenshot(page, "functions");
+  assert.equal((await api.listPrograms(links.id))[0].version, 1);
 });

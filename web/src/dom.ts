@@ -60,7 +60,7 @@ export function showToast(text: string): void {
 export function addShortcutListener(listener: (event: KeyboardEvent) => void): void {
   addEventListener("keydown", (event) => {
     const isTyping = (event.target as Element).matches(
-      "select, [contenteditable], input:not([type=checkbox], [type=range])",
+      "select, textarea, [contenteditable], input:not([type=checkbox], [type=range]), .blocklyMenu",
     );
     if (!isTyping && !event.ctrlKey && !event.metaKey && !event.altKey) {
       listener(event);

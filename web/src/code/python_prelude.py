@@ -1,6 +1,7 @@
 """The module `tickarena` of the page's MicroPython. `_page` is in python_runtime.ts."""
 
 import json
+import math
 
 import _page
 
@@ -15,6 +16,9 @@ def _encode_arguments(name, values, keywords):
     if len(values) > len(names) or any(key not in names or key in arguments for key in keywords):
         raise TypeError("%s() takes the arguments (%s)" % (name, ", ".join(names)))
     arguments.update(keywords)
+    for key, value in arguments.items():
+        if isinstance(value, float) and not math.isfinite(value):
+            raise ValueError("%s=%s must be finite" % (key, value))
     try:
         return json.dumps([arguments.get(key) for key in names])
     except (TypeError, ValueError):
@@ -56,6 +60,10 @@ for _name in _page.actionNames.split():
 for _name in _page.sensorNames.split():
     setattr(Robot, _name, _make_sensor(_name))
 robot = Robot()
+
+
+def input(prompt=""):
+    raise OSError("a program in the page has no keyboard input")
 
 
 async def _poll():

@@ -25,7 +25,7 @@ const encodeError = (error: unknown) => JSON.stringify({ error: (error as Error)
 /** Turns a traceback into its last line, and the program's innermost line number. */
 function convertError(error: Error): Error {
   const lineNumber = [...error.message.matchAll(/File "<stdin>", line (\d+)/g)].at(-1)?.[1];
-  const [, name, message] = /^(\w+)(?:: )?(.*)/ms.exec(
+  const [, name, message] = /^(\w+):? ?(.*)/ms.exec(
     error.message.replace(/^(Traceback| {2}File ).*\n/gm, "").trim(),
   ) ?? ["", "Error", error.message];
   return Object.assign(new Error(message), {
@@ -68,11 +68,14 @@ async function runPython(
   });
   python.FS.writeFile("tickarena.py", prelude);
   python.FS.writeFile("time.py", TIME_MODULE);
-  python.runPython("from tickarena import robot, _poll, _wait");
+  python.runPython("from tickarena import input, robot, _poll, _wait");
   try {
     await python.runPythonAsync(program);
   } catch (error) {
-    throw convertError(error as Error);
+    const failure = convertError(error as Error);
+    if (failure.name !== "SystemExit") {
+      throw failure;
+    }
   } finally {
     // Ends a last line that print() has left open.
     if (python._module._stdoutBuffer.length > 0) {

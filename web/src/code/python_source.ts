@@ -66,7 +66,10 @@ export function insertAwaits(source: string, actionNames: string[], sensorNames:
   });
 
   const canWait = (scope?: SyntaxNode) =>
-    !scope || (/^(?!__\w+__$)./.test(getName(scope)) && !generatorOffsets.has(scope.from));
+    !scope ||
+    (/^(?!__\w+__$)./.test(getName(scope)) &&
+      !generatorOffsets.has(scope.from) &&
+      !/^@(property|\w+\.setter)\b/.test(getText(scope.prevSibling)));
   /** Adds the functions that call one of `names`, directly or not. */
   const addCallers = (names: Set<string>, isCaller: (call: Call) => boolean) => {
     for (let count = -1; count !== names.size;) {
@@ -129,7 +132,7 @@ export function insertAwaits(source: string, actionNames: string[], sensorNames:
     if (!canWait(call.scope)) {
       throw makeError(
         call.node,
-        `${call.name}() waits, which is not possible in a comprehension, lambda, generator or special method`,
+        `${call.name}() waits, which is not possible in a comprehension, lambda, generator, property or special method`,
       );
     }
     surround(call.node, call.node.from, call.node.to, "(await _wait(", "))");
