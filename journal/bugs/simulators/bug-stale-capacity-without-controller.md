@@ -6,4 +6,4 @@
   ends before the controller fails, all three succeed.
 - **Cause.** Gateways and partition leaders admit arenas by the loads in the last cluster map, which only the controller renews.
 - **Fix.** Simulators send their loads to the leaders, which admit wakes. Without the controller, gateways accept creations, which only store an arena.
-- **Test.** `ControllerOutage.ArenaIsCreatedIfTheLoadEndsDuringIt`. It covers creation, not a wake.
+- **Test.** `ControllerOutage.ArenaIsCreatedIfTheLoadEndsDuringIt`.

@@ -85,6 +85,13 @@ class ControllerOutage : public testing::Test, private ClusterObserver {
     return result.value();
   }
 
+  /// Throws unless a student of `arena_id` becomes live.
+  void wake_arena(ArenaId arena_id) {
+    test_.arena_ids = {arena_id};
+    test_.add_student();
+    test_.run_until([&] { return test_.are_all_students_live(); }, 2s);
+  }
+
  private:
   void add_load(pb::NodeReport& report) override {
     report.mutable_load()->set_replica_core_count(used_core_count_);
@@ -132,7 +139,9 @@ TEST_F(ControllerOutage, OwnerWhoseHomeIsDownTooCanRetryUntilItReturns) {
 TEST_F(ControllerOutage, ArenaIsCreatedIfTheLoadEndsDuringIt) {
   stop_controller();
   end_load();
-  EXPECT_TRUE(try_create_arena(list_served_owners().at(0)));
+  const Result<ArenaId> arena_id = create_arena(list_served_owners().at(0));
+  ASSERT_TRUE(arena_id);
+  EXPECT_NO_THROW(wake_arena(*arena_id));
 }
 
 }  // namespace

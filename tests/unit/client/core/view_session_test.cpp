@@ -251,6 +251,17 @@ TEST_F(ViewSessionTest, RouterStatusHoldsUntilTheNextOne) {
   EXPECT_THAT(statuses, ElementsAre("live", "paused", "overloaded", "live"));
 }
 
+TEST_F(ViewSessionTest, OverloadedArenaWithoutATickForThreeSecondsIsWaiting) {
+  for (int repeat_index = 0; repeat_index < 30; ++repeat_index) {
+    deliver_message(StreamStatus{StreamState::kOverloaded});
+    EXPECT_EQ(statuses.back(), "overloaded");
+    advance_time(100ms);
+  }
+  EXPECT_EQ(statuses.back(), "waiting");
+  deliver_frame(11);
+  EXPECT_EQ(statuses.back(), "overloaded");
+}
+
 TEST_F(ViewSessionTest, FollowsARedirectAfterItsDelayAndStopsOnAFatalError) {
   deliver_message(Redirect{300, "c"});
   advance_time(299ms);
