@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -293,6 +294,8 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   void check_links() {
     ++check_count_;
     std::map<NodeId, PeerRelay::Symptom> symptoms;
+    // Their hello has arrived on a direct stream.
+    std::set<NodeId> answering_ids;
     for (auto& [stream_id, link] : links_) {
       if (++link.silent_check_count > kSilentCheckCountMax) {
         record_coverage("peer.silence_timeout");
@@ -303,6 +306,8 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
         }
         probe_link_if_due(link);
         close_link_if_unused(link);
+      } else if (link.state == Link::State::kAwaitingProbeReply && !link.is_relayed) {
+        answering_ids.insert(link.node_id);
       }
     }
     std::erase_if(dialers_, [](const auto& entry) {
@@ -314,7 +319,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       }
       if (Link* link = find_open_link(node_id)) {
         link->unused_check_count = 0;
-      } else if (!dialer.is_peer_down) {
+      } else if (!dialer.is_peer_down && !answering_ids.contains(node_id)) {
         symptoms[node_id] = PeerRelay::Symptom::kNoLink;
       }
     }
@@ -481,6 +486,12 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       record_coverage("peer.link_relayed");
       spdlog::warn("the network path to node_id={} is cut; its link passes through a relay",
                    link.node_id);
+    }
+    for (auto& [stream_id, tunnel] : links_) {
+      if (!link.is_relayed && tunnel.is_relayed && !tunnel.has_failed &&
+          tunnel.node_id == link.node_id) {
+        close_link(tunnel);
+      }
     }
     link.opened_at = environment_.get_time();
     spdlog::debug("the link to node_id={} opened", link.node_id);

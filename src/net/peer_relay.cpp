@@ -16,6 +16,9 @@ constexpr size_t kWindowUpdateBytes = PeerRelay::kWindowBytes / 4;
 /// without a link may just have started, so it gets time for a redial and a handshake.
 constexpr size_t kSilentLinkGraceCheckCount = 2;
 constexpr size_t kNoLinkGraceCheckCount = 10;
+/// Added to both, in round trips of the indirect probe. On overloaded nodes, each step of the
+/// direct handshake takes as long as that probe.
+constexpr size_t kGraceRoundTripCount = 8;
 /// A peer without a link is usually down, so it is probed less often.
 constexpr size_t kNoLinkChecksPerProbe = 5;
 /// So is a silent peer, after this many rounds.
@@ -33,6 +36,7 @@ bool PeerRelay::allows_tunnel(NodeId peer_id) const {
 }
 
 void PeerRelay::check_peers(const std::map<NodeId, Symptom>& symptoms, Instant now) {
+  ++check_count_;
   std::erase_if(suspects_, [&](const auto& entry) { return !symptoms.contains(entry.first); });
   for (const auto& [peer_id, symptom] : symptoms) {
     if (!allows_tunnel(peer_id)) {
@@ -48,7 +52,8 @@ void PeerRelay::check_peers(const std::map<NodeId, Symptom>& symptoms, Instant n
         send_probes(peer_id, ++suspect.round_count);
       }
     } else if (suspect.check_count >=
-               (has_link ? kSilentLinkGraceCheckCount : kNoLinkGraceCheckCount)) {
+               (has_link ? kSilentLinkGraceCheckCount : kNoLinkGraceCheckCount) +
+                   kGraceRoundTripCount * suspect.round_trip_check_count) {
       if (tunnel_budget_.try_consume(now)) {
         open_tunnel({*suspect.answering_relay_id, peer_id});
       }
@@ -63,7 +68,7 @@ void PeerRelay::send_probes(NodeId peer_id, size_t round) {
   for (size_t index = 0; index < std::min(kRelaysPerProbeRound, probed_ids_.size()); ++index) {
     if (const NodeId relay_id = probed_ids_[(offset + index) % probed_ids_.size()];
         relay_id != peer_id) {
-      send_packet({relay_id, peer_id}, {PacketType::kProbe});
+      send_packet({relay_id, peer_id}, {PacketType::kProbe, {check_count_}});
     }
   }
 }
@@ -160,11 +165,15 @@ void PeerRelay::forward_packet(NodeId source_id, NodeId target_id, const Packet&
 
 void PeerRelay::handle_packet(Route route, const Packet& packet) {
   if (packet.type == PacketType::kProbe) {
-    send_packet(route, {PacketType::kProbeReply});
+    send_packet(route, {PacketType::kProbeReply, packet.tunnel_id});
   } else if (packet.type == PacketType::kProbeReply) {
     if (const auto entry = suspects_.find(route.peer_id);
         entry != suspects_.end() && !entry->second.answering_relay_id) {
-      entry->second = {.answering_relay_id = route.relay_id};
+      const uint64_t probe_check_count = packet.tunnel_id.value & ~kTunnelIdFlag;
+      // A fast reply can also span one check.
+      entry->second = {
+          .answering_relay_id = route.relay_id,
+          .round_trip_check_count = check_count_ - std::min(check_count_, probe_check_count + 1)};
     }
   } else if (packet.type == PacketType::kOpen) {
     accept_tunnel(route, packet.tunnel_id);

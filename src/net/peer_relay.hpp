@@ -69,6 +69,7 @@ class PeerRelay {
 
   struct Packet {
     PacketType type;
+    /// In a probe and its reply, the prober's `check_count_`.
     StreamId tunnel_id;
     ByteView data;
   };
@@ -87,6 +88,7 @@ class PeerRelay {
     size_t check_count = 0;
     size_t round_count = 0;
     std::optional<NodeId> answering_relay_id;
+    size_t round_trip_check_count = 0;
   };
 
   [[nodiscard]] bool is_relay(NodeId node_id) const;
@@ -114,6 +116,7 @@ class PeerRelay {
   /// Both ends use the same random id.
   std::map<StreamId, Tunnel> tunnels_;
   std::map<NodeId, Suspect> suspects_;
+  uint64_t check_count_ = 0;
 };
 
 }  // namespace tickarena
