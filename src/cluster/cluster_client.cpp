@@ -24,15 +24,26 @@ pb::ClusterMessage make_stop_notice() {
 
 ClusterClient::ClusterClient(Environment& environment, PeerNetwork& network,
                              pb::NodeDescription description,
-                             std::vector<ControllerAddress> controllers)
+                             std::vector<ControllerAddress> controllers, Release release)
     : environment_(environment),
       network_(network),
       description_(std::move(description)),
+      release_(std::move(release)),
       links_(environment, network, description_, std::move(controllers), map_),
       load_meter_(environment, description_.role(), kReportInterval) {
   load_.set_problem("the node is starting");
+  description_.set_version_max(release_.get_newest_version());
+  network_.set_versions({version_, release_.get_newest_version()});
   network_.add_handler(Channel::kCluster, *this);
   environment_.add_poller(*this);
+}
+
+void ClusterClient::raise_version(uint32_t version) {
+  if (version > version_) {
+    version_ = static_cast<ClusterVersion>(std::min<uint32_t>(version, UINT16_MAX));
+    spdlog::info("the cluster has cluster_version={}", version_);
+    network_.set_versions({version_, release_.get_newest_version()});
+  }
 }
 
 void ClusterClient::add_observer(ClusterObserver& observer) {
@@ -388,6 +399,7 @@ void ClusterClient::send_report(Instant now) {
   report.mutable_load()->set_is_stopping(is_stopping_);
   report.mutable_load()->set_problem(find_problem());
   links_.add_to_report(report);
+  report.set_cluster_version(version_);
   for (ClusterObserver* observer : observers_) {
     observer->add_load(report);
   }
@@ -464,6 +476,10 @@ std::string ClusterClient::describe_controller_outage() const {
 }
 
 std::string ClusterClient::find_problem() const {
+  if (version_ > release_.get_newest_version()) {
+    return fmt::format("the cluster has cluster_version={}, and this release supports up to {}",
+                       version_, release_.get_newest_version());
+  }
   if (map_.nodes().empty() && !find_leader(kControllerPartitionId)) {
     return describe_controller_outage();
   }

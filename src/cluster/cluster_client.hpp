@@ -50,13 +50,19 @@ class ClusterClient final : private PeerHandler, private Poller {
   using NodeRequestCallback = ControllerRequests::Callback;
 
   ClusterClient(Environment& environment, PeerNetwork& network, pb::NodeDescription description,
-                std::vector<ControllerAddress> controllers);
+                std::vector<ControllerAddress> controllers, Release release = {});
 
   void add_observer(ClusterObserver& observer);
   /// Ties a sequencer to the history of its data. Other nodes follow the controller's leader.
   void set_history_store(HistoryStore& store) { history_store_ = &store; }
 
   [[nodiscard]] const pb::NodeDescription& get_description() const { return description_; }
+  [[nodiscard]] const Release& get_release() const { return release_; }
+  /// Returns the highest cluster version that this node has seen. It has no link of a lower one.
+  [[nodiscard]] ClusterVersion get_version() const { return version_; }
+  /// Returns what this node may write.
+  [[nodiscard]] const VersionFormats& get_formats() const { return release_.get_formats(version_); }
+  void raise_version(uint32_t version);
   /// Empty until the first map arrives. Nodes and partitions are in ascending order of id.
   [[nodiscard]] const pb::ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const std::vector<ControllerAddress>& get_controllers() const {
@@ -197,6 +203,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   Environment& environment_;
   PeerNetwork& network_;
   pb::NodeDescription description_;
+  Release release_;
+  ClusterVersion version_ = kFirstClusterVersion;
   std::vector<ClusterObserver*> observers_;
   HistoryStore* history_store_ = nullptr;
   /// On a sequencer, the last one that it has broadcast.

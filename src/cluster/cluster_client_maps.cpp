@@ -112,6 +112,7 @@ void ClusterClient::install_delta(pb::ClusterMap&& delta) {
 
 void ClusterClient::handle_map_change() {
   map_time_ = environment_.get_time();
+  raise_version(map_.cluster_version());
   if (const auto controller = leaders_.find(kControllerPartitionId); controller != leaders_.end()) {
     retain_map_state(controller->second.term);
   }

@@ -66,6 +66,8 @@ struct Link {
   NodeId node_id;
   bool is_dialed = false;
   Incarnation incarnation;
+  /// Negotiated by the hellos; 0 before.
+  ClusterVersion version = 0;
   ClockOffset clock_offset;
   /// Of the last probe.
   Duration round_trip_time{};
@@ -141,6 +143,16 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     dialer.address = address;
     dialer.is_enabled = true;
     next_dial_time_ = {};
+  }
+
+  void set_versions(VersionRange versions) {
+    identity_.versions = versions;
+    for (auto& [stream_id, link] : links_) {
+      if (link.version != 0 && link.version < versions.min) {
+        fail_link(link, fmt::format("its version={} is below the cluster's {}", link.version,
+                                    versions.min));
+      }
+    }
   }
 
   void set_closes_unused_links(bool closes) { closes_unused_links_ = closes; }
@@ -547,7 +559,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   Result<void> receive_hello(Link& link, ByteView payload) {
-    const Result<peer_wire::Hello> hello = peer_wire::decode_hello(payload);
+    const Result<peer_wire::Hello> hello = peer_wire::decode_hello(payload, identity_.versions);
     TICKARENA_RETURN_IF_ERROR(hello);
     const peer_wire::Hello& dialer = link.is_dialed ? identity_ : *hello;
     const bool accepts_any_cluster = stream_options_.uses_mutual_tls && !link.is_relayed &&
@@ -564,6 +576,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     TICKARENA_RETURN_IF_ERROR(authenticate_peer(link, hello->node_id));
     link.node_id = hello->node_id;
     link.incarnation = hello->incarnation;
+    link.version = std::min(hello->versions.max, identity_.versions.max);
     link.state = Link::State::kAwaitingProbeReply;
     if (!link.is_dialed && !link.is_relayed) {
       resolve_crossing_dials(link);
@@ -686,7 +699,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
 
   Environment& environment_;
   const StreamOptions stream_options_;
-  const peer_wire::Hello identity_;
+  peer_wire::Hello identity_;
   Random random_;
   PeerRelay relay_;
   std::array<PeerHandler*, 256> channel_handlers_{};
@@ -717,6 +730,15 @@ Result<void> PeerNetwork::listen(const std::string& address) {
 
 void PeerNetwork::connect(NodeId node_id, const std::string& address, bool is_peer_down) {
   implementation_->connect(node_id, address, is_peer_down);
+}
+
+void PeerNetwork::set_versions(VersionRange versions) {
+  implementation_->set_versions(versions);
+}
+
+ClusterVersion PeerNetwork::get_version(NodeId node_id) const {
+  const Link* link = implementation_->find_open_link(node_id);
+  return link == nullptr ? 0 : link->version;
 }
 
 void PeerNetwork::set_closes_unused_links(bool closes) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/environment.hpp"
+#include "base/release.hpp"
 
 namespace tickarena {
 
@@ -70,6 +71,9 @@ class PeerNetwork {
               PeerSecurity security = PeerSecurity::kNone);
   ~PeerNetwork();
 
+  /// Sets the versions that links may negotiate, and closes the links of lower ones.
+  void set_versions(VersionRange versions);
+
   Result<void> listen(const std::string& address);
   /// Keeps a link to `node_id` open from now on, reconnecting as needed. One or both nodes of a
   /// pair call this. A repeated call updates the arguments. With `is_peer_down`, dials back off to
@@ -112,6 +116,8 @@ class PeerNetwork {
   [[nodiscard]] bool is_responsive(NodeId node_id) const;
   /// Returns the connected nodes other than the local one, in ascending order.
   [[nodiscard]] std::vector<NodeId> get_connected_nodes() const;
+  /// Returns the version of the link to `node_id`, or 0 without one.
+  [[nodiscard]] ClusterVersion get_version(NodeId node_id) const;
   /// Returns the process incarnation of the connected (or local) node `node_id`.
   [[nodiscard]] std::optional<Incarnation> get_incarnation(NodeId node_id) const;
   /// Returns zeros unless `node_id` has a direct link.

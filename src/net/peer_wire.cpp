@@ -40,29 +40,39 @@ Bytes encode_hello(const Hello& hello) {
   Bytes payload;
   ByteWriter writer(payload);
   writer.write_bytes(kMagic);
-  writer.write(kVersion);
+  writer.write(hello.versions.min);
   writer.write_sized_bytes(hello.cluster_id);
   writer.write(hello.node_id.value);
   writer.write(hello.incarnation.value);
+  writer.write(hello.versions.max);
   return payload;
 }
 
-Result<Hello> decode_hello(ByteView payload) {
+Result<Hello> decode_hello(ByteView payload, VersionRange own_versions) {
   ByteReader reader(payload);
   if (reader.read_bytes(kMagic.size()) != kMagic) {
     return make_error(ErrorCode::kMalformed, "the peer is not a tickarena node");
   }
-  if (const auto version = reader.read<uint16_t>(); version != kVersion) {
+  const auto version = reader.read<ClusterVersion>();
+  if (version < kFirstClusterVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "peer protocol version={} differs from the local version {}; "
                       "all nodes must run the same release",
-                      version, kVersion);
+                      version, own_versions.max);
   }
   Hello hello{.cluster_id = std::string(reader.read_sized_bytes()),
               .node_id = {reader.read<uint32_t>()},
-              .incarnation = {reader.read<uint64_t>()}};
-  if (!reader.is_complete()) {
+              .incarnation = {reader.read<uint64_t>()},
+              .versions = {version, reader.read<ClusterVersion>()}};
+  if (reader.has_failed()) {
     return make_error(ErrorCode::kMalformed, "hello of size={} is malformed", payload.size());
+  }
+  if (std::min(hello.versions.max, own_versions.max) < std::max(version, own_versions.min)) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "node_id={} supports cluster versions {} to {}, and this node {} to {}; "
+                      "install the newer release on the node with the lower ones",
+                      hello.node_id, version, hello.versions.max, own_versions.min,
+                      own_versions.max);
   }
   return hello;
 }

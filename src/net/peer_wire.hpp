@@ -6,6 +6,7 @@
 #include "base/bytes.hpp"
 #include "base/error.hpp"
 #include "base/ids.hpp"
+#include "base/release.hpp"
 
 /// The byte format of a peer link: a sequence of frames, each a little-endian 32-bit payload size,
 /// a type byte, a channel byte and the payload.
@@ -14,7 +15,6 @@
 /// receiving kProbe. A link is open at one end once its first kProbeReply arrives.
 namespace tickarena::peer_wire {
 
-inline constexpr uint16_t kVersion = 5;
 inline constexpr size_t kHeaderSize = 6;
 /// In the channel byte of a kProbe: the sender has no use for the link.
 inline constexpr uint8_t kUnusedLinkFlag = 1;
@@ -49,9 +49,13 @@ struct Hello {
   std::string cluster_id;
   NodeId node_id;
   Incarnation incarnation;
+  /// A link uses the highest version that both ends have.
+  VersionRange versions;
 };
 
 [[nodiscard]] Bytes encode_hello(const Hello& hello);
-[[nodiscard]] Result<Hello> decode_hello(ByteView payload);
+/// Fails with kUnsupportedVersion if the peer has none of `own_versions`. Ignores the bytes that
+/// later versions append.
+[[nodiscard]] Result<Hello> decode_hello(ByteView payload, VersionRange own_versions = {});
 
 }  // namespace tickarena::peer_wire

@@ -61,6 +61,7 @@ ENDPOINTS = [
     ("GET", "/v1/revocations", ADMIN, None),
     ("GET", "/v1/cluster", ADMIN, None),
     ("GET", "/v1/cluster/redundancy", ADMIN, None),
+    ("POST", "/v1/cluster/finalize-upgrade", ADMIN, None),
     ("GET", "/v1/nodes/{node_id}/drain", ADMIN, None),
     ("POST", "/v1/nodes/{node_id}/drain", ADMIN, None),
     ("DELETE", "/v1/nodes/{node_id}/drain", ADMIN, None),

@@ -6,6 +6,7 @@
 
 #include "client/native/history_download.hpp"
 #include "simulation/formats/command.hpp"
+#include "simulation/formats/engine_upgrade.hpp"
 #include "test_tools.hpp"
 
 namespace tickarena {
@@ -38,6 +39,9 @@ class StudentGroup::Student final : public client::ArenaObserver {
   /// Acknowledgements and hashes of earlier generations are not recorded.
   LogGeneration first_generation;
   NativeClient client;
+  size_t refused_count = 0;
+  std::optional<std::chrono::steady_clock::time_point> update_time;
+  Duration gap_max{};
 
  private:
   void on_command_acknowledged(client::CommandId id,
@@ -51,12 +55,16 @@ class StudentGroup::Student final : public client::ArenaObserver {
 
   void on_command_refused(client::CommandId id, const Error& /*error*/) override {
     EXPECT_EQ(unresolved.erase(id), 1);
+    ++refused_count;
   }
 
   void on_view_update(const client::ViewUpdate& update) override {
     if (update.generation < first_generation) {
       return;
     }
+    const auto now = std::chrono::steady_clock::now();
+    gap_max = std::max<Duration>(gap_max, now - update_time.value_or(now));
+    update_time = now;
     const uint64_t hash = update.header.state_hash;
     EXPECT_EQ(state_hashes.emplace(update.header.tick, hash).first->second, hash);
   }
@@ -123,6 +131,23 @@ void StudentGroup::expect_abandoned_ticks() {
   }
 }
 
+size_t StudentGroup::count_refusals() const {
+  size_t count = 0;
+  for (const auto& student : students_) {
+    count += student->refused_count;
+  }
+  return count;
+}
+
+Duration StudentGroup::take_longest_gap() {
+  Duration gap{};
+  for (const auto& student : students_) {
+    gap = std::max(gap, std::exchange(student->gap_max, {}));
+    student->update_time.reset();
+  }
+  return gap;
+}
+
 bool StudentGroup::is_any_view_live() const {
   return std::ranges::any_of(students_, [](const auto& student) {
     return student->client.get_view_status() == client::ViewStatus::kLive;
@@ -143,6 +168,11 @@ void StudentGroup::check_history(ApiClient& admin, ArenaId arena_id) const {
     }
     return {};
   }));
+
+  if (expects_engine_upgrade_) {
+    const Bytes upgrade = world::encode_engine_upgrade(physics::kEngineVersion);
+    EXPECT_EQ(std::erase_if(logged, [&](const auto& entry) { return entry.second == upgrade; }), 1);
+  }
 
   CommandsByPosition acknowledged;
   size_t matched_hash_count = 0;

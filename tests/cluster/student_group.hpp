@@ -30,8 +30,13 @@ class StudentGroup final : private Poller {
   /// Makes check_history() expect that every student has changed to a new log generation, and
   /// ignore what the students saw of the previous one.
   void expect_abandoned_ticks();
+  /// Makes check_history() expect one further command: the change to the newest engine.
+  void expect_engine_upgrade() { expects_engine_upgrade_ = true; }
 
   [[nodiscard]] bool is_any_view_live() const;
+  [[nodiscard]] size_t count_refusals() const;
+  /// Returns the longest time between two views of a student since the last call.
+  Duration take_longest_gap();
 
   /// Expects that the log holds each acknowledged command once, at its tick and index, and no
   /// other command, and that its hashes are those that the students saw.
@@ -49,6 +54,7 @@ class StudentGroup final : private Poller {
   Instant next_send_time_{};
   int32_t command_count_ = 0;
   bool expects_abandoned_ticks_ = false;
+  bool expects_engine_upgrade_ = false;
 };
 
 }  // namespace tickarena

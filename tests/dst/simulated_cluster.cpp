@@ -122,6 +122,7 @@ void SimulatedCluster::start_node(SimulatedNode& node) {
   node.has_finished_stop = false;
   Environment& environment = node.machine->start_process();
   NodeResources resources = shape_.resources;
+  resources.release = node.release.value_or(resources.release);
   if (node.config.role == NodeRole::kRouter) {
     for (uint32_t index = 0; index < shape_.router_loop_count; ++index) {
       resources.extra_event_loops.push_back(&node.machine->add_event_loop());

@@ -31,6 +31,8 @@ struct ClusterShape {
 struct SimulatedNode {
   NodeConfig config;
   SimulatedMachine* machine = nullptr;
+  /// The binary of the next start, unless that is ClusterShape's.
+  std::optional<Release> release;
   /// Valid while the machine's process runs.
   Node* node = nullptr;
   /// True once the running process has handed over its work and would exit.

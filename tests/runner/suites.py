@@ -174,6 +174,11 @@ def list_quick_jobs() -> Iterator[Job]:
     )
 
 
+def list_upgrade_jobs() -> Iterator[Job]:
+    """The suite "unit" also has these."""
+    return (job for job in list_ctest_jobs("upgrade", "release") if "/RollingUpgrade" in job.name)
+
+
 def list_determinism_jobs() -> Iterator[Job]:
     for variant in read_output("tests/determinism/run", "--list").split():
         core_count = HALF_CORE_COUNT if variant == "checked" else QUARTER_CORE_COUNT
@@ -241,4 +246,9 @@ ANALYSIS_SUITES: Suites = {
     ],
     "clang_tidy": lambda: [make_listing_job("clang_tidy", BUILD_LINT, list_clang_tidy_jobs)],
 }
-SUITES: Suites = {**DEFAULT_SUITES, **ANALYSIS_SUITES, "quick": list_quick_jobs}
+SUITES: Suites = {
+    **DEFAULT_SUITES,
+    **ANALYSIS_SUITES,
+    "quick": list_quick_jobs,
+    "upgrade": lambda: [make_listing_job("upgrade", BUILD_TESTS, list_upgrade_jobs)],
+}

@@ -24,6 +24,7 @@
 #include "app/cli/standard_streams.hpp"
 #include "app/cli/status_command.hpp"
 #include "app/cli/storage_commands.hpp"
+#include "app/cli/table.hpp"
 #include "app/cli/teacher_commands.hpp"
 #include "app/cli/up_command.hpp"
 
@@ -582,6 +583,13 @@ class CommandLine {
         app_, "wait", "Wait for full redundancy, as between the steps of a rolling restart",
         [this](ApiClient& client) {
           return wait_for_redundancy(client, drain_.timeout_s, prints_json_);
+        });
+    add_api_command(
+        app_, "finalize-upgrade",
+        "Enable the formats of the release that all nodes run; older ones are then refused",
+        [this](ApiClient& client) {
+          return print_object(request_json(client, "POST", "/v1/cluster/finalize-upgrade"),
+                              prints_json_);
         });
     for (CLI::App* command : {&drain, &remove}) {
       command->add_option("node", drain_.node_id, "Node id, as in `tickarena status`")->required();

@@ -185,7 +185,7 @@ std::unique_ptr<RuntimeMemory> open_marker_file(const NodeConfig& config) {
 
 }  // namespace
 
-Result<void> run_node(const std::string& config_file) {
+Result<void> run_node(const std::string& config_file, const Release& release) {
   const auto config = load_node_config(config_file);
   TICKARENA_RETURN_IF_ERROR(config);
   block_signal(SIGHUP);
@@ -198,6 +198,7 @@ Result<void> run_node(const std::string& config_file) {
   configure_heap();
   auto resources = load_resources(*config);
   TICKARENA_RETURN_IF_ERROR(resources);
+  resources->release = release;
   const std::unique_ptr<RuntimeMemory> marker_file = open_marker_file(*config);
   RuntimeOptions runtime_options = make_runtime_options(*config);
   if (marker_file) {

@@ -46,7 +46,7 @@ PeerSecurity get_peer_security(const NodeConfig& config) {
 
 Result<std::unique_ptr<Node>> Node::start(Environment& environment, const NodeConfig& config,
                                           NodeResources resources) {
-  std::unique_ptr<Node> node(new Node(environment, config));
+  std::unique_ptr<Node> node(new Node(environment, config, resources.release));
   std::vector<Environment*> event_loops = resources.extra_event_loops;
   event_loops.insert(event_loops.begin(), &environment);
   auto write_process_metrics = std::move(resources.write_process_metrics);
@@ -63,12 +63,12 @@ Result<std::unique_ptr<Node>> Node::start(Environment& environment, const NodeCo
   return node;
 }
 
-Node::Node(Environment& environment, const NodeConfig& config)
+Node::Node(Environment& environment, const NodeConfig& config, const Release& release)
     : environment_(environment),
       network_(environment, config.node_id, config.cluster.get_qualified_id(),
                get_peer_security(config)),
       cluster_(environment, network_, describe_node(config),
-               get_controller_addresses(config.cluster)) {}
+               get_controller_addresses(config.cluster), release) {}
 
 Result<void> Node::start_role(const NodeConfig& config, NodeResources resources) {
   if (config.role == NodeRole::kSequencer) {
@@ -107,6 +107,10 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
 }
 
 Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resources) {
+  const Result<ClusterVersion> version =
+      VersionFile::read_version(environment_.get_file_system(), resources.release);
+  TICKARENA_RETURN_IF_ERROR(version);
+  version_file_ = std::make_unique<VersionFile>(environment_, cluster_, *version);
   resources.log_options.replication_factor = config.cluster.replication_factor;
   auto log_host = LogHost::open(environment_, network_, resources.log_options);
   TICKARENA_RETURN_IF_ERROR(log_host);

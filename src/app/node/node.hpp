@@ -9,6 +9,7 @@
 #include "app/node/node_monitor.hpp"
 #include "app/node/operator_service.hpp"
 #include "app/node/revocation_observer.hpp"
+#include "app/node/version_file.hpp"
 #include "base/node_config.hpp"
 #include "cluster/health_monitor.hpp"
 #include "roles/controller/controller.hpp"
@@ -32,6 +33,7 @@ struct NodeResources {
   std::vector<Environment*> extra_event_loops;
   /// Adds what no core records, such as disk space, to a scrape.
   std::function<void(MetricWriter&)> write_process_metrics = [](MetricWriter& /*writer*/) {};
+  Release release;
   // Tests lower these to reach rare paths sooner. The configuration overrides the fields it has.
   LogOptions log_options;
   ControllerOptions controller_options;
@@ -64,7 +66,7 @@ class Node {
   }
 
  private:
-  Node(Environment& environment, const NodeConfig& config);
+  Node(Environment& environment, const NodeConfig& config, const Release& release);
 
   Result<void> start_role(const NodeConfig& config, NodeResources resources);
   Result<void> start_sequencer(const NodeConfig& config, NodeResources resources);
@@ -73,6 +75,7 @@ class Node {
   PeerNetwork network_;
   ClusterClient cluster_;
   HealthMonitor health_monitor_{environment_, network_, cluster_};
+  std::unique_ptr<VersionFile> version_file_;
   std::unique_ptr<LogHost> log_host_;
   std::unique_ptr<OperatorService> operator_service_;
   std::unique_ptr<Controller> controller_;

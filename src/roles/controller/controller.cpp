@@ -15,7 +15,6 @@
 namespace tickarena {
 namespace {
 
-constexpr uint32_t kFormatVersion = 3;
 /// Between two maps that differ in loads alone.
 constexpr Duration kUpdateInterval = 500ms;
 constexpr Duration kSparseUpdateInterval = 1s;
@@ -83,10 +82,11 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   keys_ = {};
   partitions_.clear();
   history_id_ = kNoHistory;
+  version_ = kFirstClusterVersion;
 }
 
 Result<void> Controller::check_entry(ByteView payload) const {
-  return check_entry_version(payload, kFormatVersion);
+  return check_entry_version(payload, get_format_version_max());
 }
 
 void Controller::apply_entry(const CommittedEntry& entry) {
@@ -135,7 +135,8 @@ void Controller::on_leadership_lost() {
 
 void Controller::save_snapshot(SnapshotCallback callback) {
   pb::ControllerUpdate snapshot;
-  snapshot.set_format_version(kFormatVersion);
+  snapshot.set_format_version(get_format_version());
+  snapshot.set_cluster_version(version_);
   for (const auto& [node_id, description] : nodes_) {
     *snapshot.add_nodes() = description;
   }
@@ -164,11 +165,12 @@ Result<void> Controller::apply_update(ByteView bytes) {
   if (!update.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return make_error(ErrorCode::kCorruptData, "a controller record cannot be parsed");
   }
-  if (update.format_version() == 0 || update.format_version() > kFormatVersion) {
+  if (update.format_version() == 0 || update.format_version() > get_format_version_max()) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "a controller record has format version {}, expected 1 to {}",
-                      update.format_version(), kFormatVersion);
+                      update.format_version(), get_format_version_max());
   }
+  version_ = std::max(version_, update.cluster_version());
   if (update.cluster_history_id() != 0) {
     history_id_ = {update.cluster_history_id()};
     log_host_.observe_history(history_id_, /*is_current=*/false);
@@ -333,6 +335,10 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
             .load = report.load(),
             .has_reported = true};
   cluster_.get_map_sender().record_report(node_id, report);
+  if (report.description().role() == pb::NODE_ROLE_SEQUENCER) {
+    leadership_->reported_version =
+        std::max(leadership_->reported_version, report.cluster_version());
+  }
   leadership_->tracker.record_report(node_id, report);
   leadership_->key_planner.record_report(report);
   leadership_->recovery.record_report(node_id, report);
@@ -430,6 +436,10 @@ bool Controller::is_collection_complete(Instant now) const {
 void Controller::propose_history() {
   pb::ControllerUpdate update;
   update.set_cluster_history_id(log_host_.choose_history_id().value);
+  // A new cluster has no older nodes.
+  if (nodes_.empty() && log_host_.get_last_partition_id() == PartitionId{}) {
+    update.set_cluster_version(cluster_.get_release().get_newest_version());
+  }
   propose_update(update);
 }
 
@@ -446,6 +456,9 @@ void Controller::propose_changes(Instant now) {
   }
   write_revocations(std::exchange(leadership_->unsaved_revocations, {}),
                     *update.mutable_revocations());
+  if (leadership_->reported_version > version_) {
+    update.set_cluster_version(leadership_->reported_version);
+  }
   keys_.add_legacy_deletions(environment_.get_wall_time(), update);
   leadership_->key_planner.add_changes(make_map(), now, update);
   add_next_request(update);
@@ -503,7 +516,7 @@ void Controller::add_planned_partitions(Instant now, pb::ControllerUpdate& updat
 }
 
 void Controller::propose_update(pb::ControllerUpdate& update) {
-  update.set_format_version(kFormatVersion);
+  update.set_format_version(get_format_version());
   // After a failure, the next reports and the next plan yield the same changes again.
   leadership_->has_unapplied_proposal =
       log_host_.propose(kControllerPartitionId, update.SerializeAsString()).has_value();
@@ -571,6 +584,7 @@ pb::ClusterMap Controller::make_map() const {
   map.set_term(leadership_->term.value);
   map.set_cluster_history_id(history_id_.value);
   map.set_sequence(leadership_->map_sequence);
+  map.set_cluster_version(version_);
   map.set_is_sparse(is_sparse());
   map.set_acknowledged_sequence(leadership_->map_sequence);
   map.set_requests_reports(!leadership_->report_queries.empty() &&

@@ -80,6 +80,8 @@ class Controller final : private StateMachineProvider,
     /// True after a forced recovery, until the linked nodes have reported what they retain.
     bool is_collecting = false;
     uint32_t requested_partition_count = 0;
+    /// The highest cluster version that a sequencer has reported.
+    uint32_t reported_version = 0;
     /// By then every live node has reported.
     Instant reports_complete_time{};
     /// Reported descriptions that differ from the replicated ones.
@@ -127,6 +129,12 @@ class Controller final : private StateMachineProvider,
   void propose_update(pb::ControllerUpdate& update);
   [[nodiscard]] PlannerInput make_planner_input(Instant now);
   [[nodiscard]] bool is_partition_member(NodeId node_id) const;
+  [[nodiscard]] uint32_t get_format_version() const {
+    return cluster_.get_release().get_formats(version_).controller_format;
+  }
+  [[nodiscard]] uint32_t get_format_version_max() const {
+    return cluster_.get_release().formats.back().controller_format;
+  }
   [[nodiscard]] bool is_sparse() const { return nodes_.size() > options_.dense_node_count_max; }
   [[nodiscard]] pb::ClusterMap make_map() const;
 
@@ -142,6 +150,7 @@ class Controller final : private StateMachineProvider,
   KeyStore keys_;
   PartitionEntries partitions_;
   ClusterHistoryId history_id_;
+  uint32_t version_ = kFirstClusterVersion;
   /// Followers count disconnections too, because the leader may be the node that restarts.
   OutlierDetector outliers_;
   std::optional<Leadership> leadership_;

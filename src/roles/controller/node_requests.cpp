@@ -45,6 +45,31 @@ Result<void> validate_removal(const pb::ClusterMap& map, const pb::NodeEntry& no
   return {};
 }
 
+/// A node that is down counts with the binary that it ran last.
+Result<void> add_finalization(const pb::ClusterMap& map, pb::ControllerUpdate& update) {
+  std::map<uint32_t, uint32_t> versions;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    versions[node.description().node_id()] = node.description().version_max();
+  }
+  for (const pb::NodeDescription& description : update.nodes()) {
+    versions[description.node_id()] = description.version_max();
+  }
+  uint32_t newest_version = map.cluster_version();
+  for (const auto& [node_id, version] : versions) {
+    newest_version = std::max(newest_version, version);
+  }
+  std::erase_if(versions, [&](const auto& entry) { return entry.second == newest_version; });
+  if (newest_version > map.cluster_version() && !versions.empty()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "{} nodes, such as node_id={}, last ran a release without cluster_version={}; "
+        "upgrade or remove them first",
+        versions.size(), versions.begin()->first, newest_version);
+  }
+  update.set_cluster_version(std::max(update.cluster_version(), newest_version));
+  return {};
+}
+
 }  // namespace
 
 Result<void> validate_node_request(const pb::ClusterMap& map, const pb::NodeRequest& request,
@@ -70,6 +95,9 @@ Result<void> validate_node_request(const pb::ClusterMap& map, const pb::NodeRequ
 
 Result<void> add_node_request(const pb::ClusterMap& map, const pb::NodeRequest& request,
                               size_t replication_factor, pb::ControllerUpdate& update) {
+  if (request.action() == pb::NODE_ACTION_FINALIZE_UPGRADE) {
+    return add_finalization(map, update);
+  }
   TICKARENA_RETURN_IF_ERROR(validate_node_request(map, request, replication_factor));
   record_coverage("controller.node_request");
   spdlog::info("applying {} to node_id={}", pb::NodeAction_Name(request.action()),

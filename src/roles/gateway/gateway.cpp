@@ -70,7 +70,12 @@ Result<void> check_readiness(const ClusterClient& cluster) {
     return make_error(ErrorCode::kUnavailable, "the gateway knows no partition yet: {}",
                       cluster.get_load().problem());
   }
-  TICKARENA_RETURN_IF_ERROR(cluster.check_leaders());
+  for (const pb::PartitionEntry& partition : map.partitions()) {
+    if (!cluster.find_known_leader(PartitionId{partition.partition_id()})) {
+      return make_error(ErrorCode::kNoQuorum, "partition_id={} has no leader",
+                        partition.partition_id());
+    }
+  }
   return check_role_counts(cluster);
 }
 

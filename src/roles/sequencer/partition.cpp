@@ -36,7 +36,7 @@ Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_
       partition_id_(partition_id),
       blobs_(std::make_shared<PartitionBlobs>(node.environment, blob_store, repairer, pack_store,
                                               partition_id)),
-      state_(partition_id, *blobs_),
+      state_(partition_id, *blobs_, cluster.get_release().formats.back().partition_format),
       backfill_(node, state_.get_table(), *blobs_, blob_store, repairer, partition_id),
       deletion_poller_(node, blob_store, partition_id) {
   blobs_->set_locator(std::bind_front(locate_blob, std::cref(state_.get_table())));

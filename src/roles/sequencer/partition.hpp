@@ -23,7 +23,7 @@ class Partition final : public StateMachine {
   ~Partition() override;
 
   [[nodiscard]] Result<void> check_entry(ByteView payload) const override {
-    return check_entry_version(payload, kPartitionFormatVersion);
+    return check_entry_version(payload, cluster_.get_release().formats.back().partition_format);
   }
   void apply_entry(const CommittedEntry& entry) override;
   void on_leadership_gained(Term term) override;

@@ -128,6 +128,19 @@ TEST_F(PeerNetworkTest, LinkClosesOnlyWithoutDialerAndData) {
   EXPECT_FALSE(node_b->network.is_connected(kNodeA));
 }
 
+TEST_F(PeerNetworkTest, LinkHasTheHighestCommonVersion) {
+  node_a->network.set_versions({5, 7});
+  node_b->network.set_versions({5, 6});
+  node_a->network.reset_link(kNodeB);
+  simulation.run_for(1s);
+  EXPECT_EQ(node_a->network.get_version(kNodeB), 6);
+  EXPECT_EQ(node_b->network.get_version(kNodeA), 6);
+  node_a->network.set_versions({7, 7});
+  simulation.run_for(1s);
+  EXPECT_THAT(node_a->events, ElementsAre("connected", "failed", "connected", "failed"));
+  EXPECT_FALSE(node_b->network.is_connected(kNodeA));
+}
+
 TEST_F(PeerNetworkTest, MessageToLocalNodeIsDeliveredAfterTheCall) {
   node_a->network.send_bytes(kNodeA, kChannel, "local");
   EXPECT_THAT(node_a->messages, IsEmpty());
@@ -269,7 +282,7 @@ TEST_F(PeerNetworkTest, RejectsTheFirstReleaseAndLogsBothVersions) {
   EXPECT_THAT(log.str(),
               testing::HasSubstr(fmt::format("peer protocol version=1 differs from the local "
                                              "version {}; all nodes must run the same release",
-                                             peer_wire::kVersion)));
+                                             kFirstClusterVersion)));
 }
 
 /// Nodes A and B are also linked to node C, and the path from A to B is cut.

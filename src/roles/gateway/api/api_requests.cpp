@@ -184,9 +184,17 @@ Result<std::string> read_idempotency_key(const json& object, ByteView body, uint
   });
 }
 
-Result<Bytes> read_scene(const json& object) {
+Result<Bytes> read_scene(const json& object, physics::EngineVersion engine_version) {
   const json& document = object.at("scene");
-  return scene::compile_scene(document.is_string() ? document.get<std::string>() : document.dump());
+  Result<Bytes> bytes =
+      scene::compile_scene(document.is_string() ? document.get<std::string>() : document.dump());
+  if (!bytes || engine_version == physics::kEngineVersion) {
+    return bytes;
+  }
+  return world::decode_scene(*bytes).and_then([&](world::Scene scene) {
+    scene.engine_version = engine_version;
+    return world::validate_scene(scene).map([&] { return world::encode_scene(scene); });
+  });
 }
 
 Result<Bytes> read_checkpoint(const json& object) {
@@ -338,7 +346,8 @@ Result<uint64_t> parse_query_integer(const HttpRequest& request, std::string_vie
   return text ? parse_integer(name, *text, maximum) : default_value;
 }
 
-Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
+Result<pb::CreateArenaRequest> parse_create_request(ByteView body,
+                                                    physics::EngineVersion engine_version) {
   const Result<json> object =
       parse_object(body, {"name", "scene", "checkpoint", "idempotency_key"});
   TICKARENA_RETURN_IF_ERROR(object);
@@ -350,7 +359,8 @@ Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the body must have either the field scene or the field checkpoint");
   }
-  Result<Bytes> scene = object->contains("scene") ? read_scene(*object) : read_checkpoint(*object);
+  Result<Bytes> scene =
+      object->contains("scene") ? read_scene(*object, engine_version) : read_checkpoint(*object);
   TICKARENA_RETURN_IF_ERROR(scene);
   pb::CreateArenaRequest request;
   request.set_name(*name);

@@ -6,6 +6,7 @@
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
 #include "proto/history.pb.h"
+#include "simulation/formats/engine_version.hpp"
 #include "simulation/match/definition.hpp"
 
 /// Parsers for the untrusted parts of API requests; see docs/http-api.md.
@@ -22,7 +23,8 @@ namespace tickarena::api {
 
 /// Returns the name, any idempotency key, and the compiled scene or validated checkpoint. Takes up
 /// to tens of milliseconds.
-[[nodiscard]] Result<pb::CreateArenaRequest> parse_create_request(ByteView body);
+[[nodiscard]] Result<pb::CreateArenaRequest> parse_create_request(
+    ByteView body, physics::EngineVersion engine_version = physics::kEngineVersion);
 
 /// The range is the arena's verified history by default, and at most.
 Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDescription& arena);

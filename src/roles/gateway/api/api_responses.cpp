@@ -95,6 +95,7 @@ Json format_node(const pb::NodeEntry& node) {
           {"zone", description.zone()},
           {"peer_address", description.peer_address()},
           {"client_url", description.client_url()},
+          {"version_max", description.version_max()},
           {"is_alive", node.is_alive()},
           {"is_draining", node.is_draining()},
           {"is_draining", node.is_draining()},
@@ -294,6 +295,10 @@ HttpResponse make_revocation_list_response(const pb::ClusterMap& map) {
   return make_json_response(200, {{"revocations", format_array(revocations, format_revocation)}});
 }
 
+HttpResponse make_version_response(ClusterVersion version) {
+  return make_json_response(200, {{"cluster_version", version}});
+}
+
 HttpResponse make_cluster_response(const ClusterClient& cluster) {
   const Json controller_node_ids = format_array(
       cluster.get_controllers(), [](const ControllerAddress& host) { return host.node_id.value; });
@@ -306,6 +311,7 @@ HttpResponse make_cluster_response(const ClusterClient& cluster) {
   }
   return make_json_response(200, {{"nodes", format_array(cluster.get_map().nodes(), format_node)},
                                   {"partitions", partitions},
+                                  {"cluster_version", cluster.get_version()},
                                   {"warnings", find_load_warnings(cluster.get_map())}});
 }
 

@@ -46,6 +46,7 @@ struct JoinResult {
 [[nodiscard]] HttpResponse make_revocation_response(const pb::SubjectRevocation& revocation);
 [[nodiscard]] HttpResponse make_revocation_list_response(const pb::ClusterMap& map);
 [[nodiscard]] HttpResponse make_cluster_response(const ClusterClient& cluster);
+[[nodiscard]] HttpResponse make_version_response(ClusterVersion version);
 [[nodiscard]] HttpResponse make_drain_response(const pb::NodeEntry& node, size_t remaining_count);
 [[nodiscard]] HttpResponse make_redundancy_response(const std::vector<std::string>& problems);
 

@@ -73,8 +73,9 @@ Result<void> ArenaEndpoints::create_arena(const CallPointer& call) {
   const auto creation = std::make_shared<Result<pb::CreateArenaRequest>>();
   environment_.run_task(
       TaskQueue::kBackground, environment_.get_time(),
-      [creation, body = std::move(call->request.body)] {
-        *creation = api::parse_create_request(body);
+      [creation, body = std::move(call->request.body),
+       engine_version = cluster_.get_formats().engine_version] {
+        *creation = api::parse_create_request(body, engine_version);
       },
       [this, call, creation] {
         *creation ? creator_.submit_creation(call, std::move(**creation))

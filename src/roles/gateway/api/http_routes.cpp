@@ -126,6 +126,8 @@ std::span<const ApiRoute> get_api_routes() {
       {"POST", "/v1/revocations", kAdmin, kAccount, call_member<&TokenEndpoints::revoke_subject>},
       {"GET", "/v1/revocations", kAdmin, kAccount, call_member<&TokenEndpoints::list_revocations>},
       {"GET", "/v1/cluster", kAdmin, kAccount, call_member<&NodeEndpoints::inspect_cluster>},
+      {"POST", "/v1/cluster/finalize-upgrade", kAdmin, kAccount,
+       call_member<&NodeEndpoints::finalize_upgrade>},
       {"GET", "/v1/cluster/redundancy", kAdmin, kAccount,
        call_member<&NodeEndpoints::inspect_redundancy>},
       {"GET", "/v1/nodes/{node_id}/drain", kAdmin, kAccount,

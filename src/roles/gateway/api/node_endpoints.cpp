@@ -86,6 +86,15 @@ Result<void> NodeEndpoints::remove_node(const CallPointer& call) {
   return submit_node_request(call, pb::NODE_ACTION_REMOVE);
 }
 
+Result<void> NodeEndpoints::finalize_upgrade(const CallPointer& call) {
+  controller_.send_node_request(
+      {}, pb::NODE_ACTION_FINALIZE_UPGRADE, [this, call](const Result<void>& result) {
+        call->respond(
+            result.map([&] { return api::make_version_response(cluster_.get_version()); }));
+      });
+  return {};
+}
+
 Result<void> NodeEndpoints::submit_node_request(const CallPointer& call, pb::NodeAction action) {
   const Result<NodeId> node_id = parse_node_id(call->item_id);
   TICKARENA_RETURN_IF_ERROR(node_id);

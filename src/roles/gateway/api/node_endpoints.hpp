@@ -18,6 +18,7 @@ class NodeEndpoints {
   Result<void> start_drain(const CallPointer& call);
   Result<void> cancel_drain(const CallPointer& call);
   Result<void> remove_node(const CallPointer& call);
+  Result<void> finalize_upgrade(const CallPointer& call);
 
  private:
   /// Replaces the outdated loads of a sparse map first, if the controller answers.

@@ -93,6 +93,13 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
   record.set_arena_id(get_arena_id(request).value);
   record.set_ticket_id(request.ticket_id());
   if (request.has_create()) {
+    // The gateway may have learned of a finalization first, so it repeats the request.
+    if (const uint32_t version_max = node.cluster.get_formats().engine_version;
+        request.create().engine_version() > version_max) {
+      return make_error(ErrorCode::kUnavailable,
+                        "engine_version={} needs `tickarena finalize-upgrade`; the cluster has {}",
+                        request.create().engine_version(), version_max);
+    }
     pb::ArenaCreation& creation = *record.mutable_creation();
     creation.mutable_properties()->set_history_id(node.environment.generate_random());
     return fill_creation(*request.mutable_create(), node.options, creation);

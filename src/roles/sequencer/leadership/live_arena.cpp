@@ -8,7 +8,6 @@
 #include "base/random.hpp"
 #include "history/records/access_records.hpp"
 #include "history/records/history_chunk.hpp"
-#include "net/peer_wire.hpp"
 #include "roles/sequencer/leadership/expected_cost.hpp"
 #include "roles/sequencer/state/lost_blobs.hpp"
 #include "simulation/formats/engine_version.hpp"
@@ -16,8 +15,9 @@
 namespace tickarena {
 namespace {
 
-static_assert(peer_wire::kVersion >= physics::kEngineVersion,
-              "peer links must refuse the nodes that lack the version to which arenas change");
+static_assert(kFirstFormats.engine_version == physics::kEngineVersion &&
+                  kFirstFormats.partition_format == kPartitionFormatVersion,
+              "a new engine or format needs a new cluster version in base/release.hpp");
 
 /// No tick closes while this many committed ticks are unverified.
 constexpr uint64_t kUnverifiedTickCountMax = 8;
@@ -240,7 +240,10 @@ void LiveArena::close_tick(pb::ArenaUpdate& update, ProposedCommands& commands) 
   has_newest_engine_ =
       has_newest_engine_ || arena_.properties().engine_version() >= physics::kEngineVersion;
   if (!has_newest_engine_) {
-    update.set_engine_version(physics::kEngineVersion);
+    if (const uint32_t version = context_.node.cluster.get_formats().engine_version;
+        arena_.properties().engine_version() < version) {
+      update.set_engine_version(version);
+    }
   }
   const int previous_count = commands.size();
   sessions_.take_commands(closed_tick_, commands);

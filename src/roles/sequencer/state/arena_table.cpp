@@ -128,7 +128,7 @@ void ArenaTable::prepare_tail_removal(pb::ArenaRecord& arena) {
 
 void ArenaTable::begin_snapshot() {
   pb::SequencerSnapshot header;
-  header.set_format_version(kPartitionFormatVersion);
+  header.set_format_version(format_version_);
   id_allocator_.save_state(header);
   lineage_.save_state(header);
   recent_creations_.save_state(header);
@@ -159,10 +159,10 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
     return make_error(ErrorCode::kCorruptData, "snapshot of partition_id={} does not parse",
                       partition_id_);
   }
-  if (!is_supported_partition_format(parsed.format_version())) {
+  if (!supports_format(parsed.format_version())) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "snapshot of partition_id={} has format_version={}, expected 1 to {}",
-                      partition_id_, parsed.format_version(), kPartitionFormatVersion);
+                      partition_id_, parsed.format_version(), format_version_max_);
   }
   std::optional<ArenaCatalog> catalog = ArenaCatalog::load(parsed.archived_arenas());
   if (!catalog) {
@@ -174,6 +174,7 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
     return make_error(ErrorCode::kCorruptData, "the owner index of partition_id={} does not parse",
                       partition_id_);
   }
+  format_version_ = std::max(kFirstFormats.partition_format, parsed.format_version());
   catalog_ = std::move(*catalog);
   directory_.load_state(parsed, std::move(*owner_index));
   id_allocator_.load_state(parsed);

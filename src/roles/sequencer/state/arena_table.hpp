@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/log_generation.hpp"
+#include "base/release.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/participant_index.hpp"
 #include "roles/sequencer/state/arena_catalog.hpp"
@@ -29,7 +30,9 @@ inline constexpr uint64_t kForcedGenerationSpread = 5;
 /// log entries nor blobs.
 class ArenaTable {
  public:
-  explicit ArenaTable(PartitionId partition_id) : partition_id_(partition_id) {}
+  explicit ArenaTable(PartitionId partition_id,
+                      uint32_t format_version_max = kPartitionFormatVersion)
+      : partition_id_(partition_id), format_version_max_(format_version_max) {}
   ArenaTable(const ArenaTable&) = delete;
   ArenaTable& operator=(const ArenaTable&) = delete;
 
@@ -68,7 +71,15 @@ class ArenaTable {
   void prepare_tail_removal(pb::ArenaRecord& arena);
 
   /// The format version of the entry that is being applied, which selects the rules for it.
-  void set_entry_version(uint32_t version) { entry_version_ = version; }
+  void set_entry_version(uint32_t version) {
+    entry_version_ = version;
+    format_version_ = std::max(format_version_, version);
+  }
+  /// Returns the highest format of any applied entry, which snapshots and later entries keep.
+  [[nodiscard]] uint32_t get_format_version() const { return format_version_; }
+  [[nodiscard]] bool supports_format(uint32_t version) const {
+    return version >= 1 && version <= format_version_max_;
+  }
   [[nodiscard]] uint32_t get_entry_version() const { return entry_version_; }
 
   /// Applies the fields of `entry` that concern the whole partition. Precedes its records.
@@ -111,6 +122,8 @@ class ArenaTable {
   }
 
   PartitionId partition_id_;
+  uint32_t format_version_max_;
+  uint32_t format_version_ = kFirstFormats.partition_format;
   uint32_t entry_version_ = kPartitionFormatVersion;
   ArenaIdAllocator id_allocator_{partition_id_};
   LogLineage lineage_;

@@ -76,8 +76,9 @@ bool is_segment_due(const pb::ArenaRecord& arena) {
 
 }  // namespace
 
-PartitionState::PartitionState(PartitionId partition_id, BlobSink& blobs)
-    : blobs_(blobs), table_(partition_id) {}
+PartitionState::PartitionState(PartitionId partition_id, BlobSink& blobs,
+                               uint32_t format_version_max)
+    : blobs_(blobs), table_(partition_id, format_version_max) {}
 
 std::optional<std::string> PartitionState::find_lost_record(ArenaId arena_id) const {
   if (const auto archived = get_catalog().find_arena(arena_id)) {
@@ -100,7 +101,7 @@ tl::unexpected<Error> PartitionState::make_lookup_error(ArenaId arena_id) const 
 }
 
 void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* observer) {
-  TICKARENA_ASSERT(is_supported_partition_format(entry.format_version()));
+  TICKARENA_ASSERT(table_.supports_format(entry.format_version()));
   table_.set_entry_version(entry.format_version());
   for (pb::ControlRecord& record : *entry.mutable_records()) {
     apply_record(record, observer);

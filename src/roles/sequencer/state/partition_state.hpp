@@ -50,7 +50,8 @@ class StateObserver {
 /// The replicated state of an arena partition: a function of the applied entries alone.
 class PartitionState {
  public:
-  PartitionState(PartitionId partition_id, BlobSink& blobs);
+  PartitionState(PartitionId partition_id, BlobSink& blobs,
+                 uint32_t format_version_max = kPartitionFormatVersion);
 
   /// Takes the scenes out of `entry`. `observer` may be null.
   void apply_entry(pb::SequencerEntry& entry, StateObserver* observer);

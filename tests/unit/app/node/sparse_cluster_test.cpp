@@ -130,6 +130,27 @@ class GrowingCluster : public SparseCluster {
   GrowingCluster() : SparseCluster(kNodeCount) {}
 };
 
+TEST_F(GrowingCluster, NodesStayReadyWhileAFewPartitionsLackALeader) {
+  const dst::SimulatedNode* router = select_nodes(NodeRole::kRouter)[0];
+  const auto& partitions = router->node->get_cluster().get_map().partitions();
+  const auto partition = std::ranges::find_if(partitions, [](const pb::PartitionEntry& entry) {
+    return std::ranges::min(entry.desired_node_ids()) > 3;
+  });
+  ASSERT_NE(partition, partitions.end());
+  const PartitionId partition_id{partition->partition_id()};
+  for (const int index : {0, 1}) {
+    test_.cluster.get_nodes().at(partition->desired_node_ids(index) - 1).machine->kill_process();
+  }
+  test_.simulation.run_for(3s);
+  ASSERT_EQ(test_.cluster.find_leader(partition_id), nullptr);
+  for (const dst::SimulatedNode& node : test_.cluster.get_nodes()) {
+    if (node.config.role != NodeRole::kSequencer) {
+      EXPECT_EQ(node.find_readiness_problem(), std::nullopt);
+    }
+  }
+  EXPECT_EQ(send_request("GET", "/readyz").status, 503);
+}
+
 TEST_F(GrowingCluster, BecomesSparseUnderLoad) {
   const dst::SimulatedNode* router = select_nodes(NodeRole::kRouter)[0];
   // All but the gateways.

@@ -1,0 +1,127 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "classroom_cluster.hpp"
+#include "cluster/cluster_health.hpp"
+#include "net/http_client.hpp"
+#include "support/test_releases.hpp"
+
+namespace tickarena {
+namespace {
+
+using testing::HasSubstr;
+
+dst::ClusterShape make_older_shape() {
+  dst::ClusterShape shape{.simulator_count = 4};
+  shape.resources.release = make_test_release(/*is_newer=*/false);
+  shape.resources.controller_options.partitions_per_sequencer = 1;
+  // A rollback must also read the snapshots that the newer release wrote.
+  shape.resources.log_options.snapshot_interval_bytes = 4 << 10;
+  return shape;
+}
+
+class RollingUpgrade : public testing::Test {
+ protected:
+  ClusterClient& get_gateway_view() {
+    return test_.cluster.select_nodes(NodeRole::kGateway).front()->node->get_cluster();
+  }
+
+  /// Returns the students' longest gap in milliseconds.
+  double restart_node(dst::SimulatedNode& node, bool is_newer) {
+    node.node->begin_stop([&node] { node.has_finished_stop = true; });
+    double gap_ms = 0;
+    while (!node.has_finished_stop) {
+      gap_ms = std::max(gap_ms, test_.measure_gap_ms(100ms));
+    }
+    start_release(node, is_newer);
+    return std::max(gap_ms, test_.measure_gap_ms(2s));
+  }
+
+  void start_release(dst::SimulatedNode& node, bool is_newer) {
+    node.machine->kill_process();
+    node.release = make_test_release(is_newer);
+    test_.cluster.start_node(node);
+  }
+
+  void roll_to(bool is_newer) {
+    for (dst::SimulatedNode& node : test_.cluster.get_nodes()) {
+      const double gap_ms = restart_node(node, is_newer);
+      // Each of these students knows only one router.
+      if (node.config.role != NodeRole::kRouter) {
+        EXPECT_LE(gap_ms, 100) << node.machine->get_host();
+      }
+      test_.run_until([&] { return find_cluster_problems(get_gateway_view()).empty(); });
+    }
+  }
+
+  HttpResponse send_request(const std::string& method, const std::string& target) {
+    std::optional<Result<HttpResponse>> response;
+    const std::string token = test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+    test_.client_machine.emplace<HttpClient>(test_.client_environment)
+        .send_request(test_.cluster.get_client_urls(NodeRole::kGateway).front(),
+                      {method, target, {{"Authorization", "Bearer " + token}}}, 20s,
+                      [&](Result<HttpResponse> result) { response = std::move(result); });
+    test_.run_until([&] { return response.has_value(); });
+    return response->value();
+  }
+
+  HttpResponse finalize_upgrade() { return send_request("POST", "/v1/cluster/finalize-upgrade"); }
+
+  void expect_engine_version(int version) {
+    EXPECT_THAT(send_request("GET", fmt::format("/v1/arenas/{}", test_.arena_ids[0])).body,
+                HasSubstr(fmt::format(R"("engine_version":{})", version)));
+  }
+
+  ClassroomCluster test_{1, make_older_shape(), 2};
+};
+
+TEST_F(RollingUpgrade, RollsForwardAndBackAndIsFinalized) {
+  for (const bool is_newer : {true, false, true}) {
+    roll_to(is_newer);
+    expect_engine_version(3);
+  }
+  EXPECT_THAT(finalize_upgrade().body, HasSubstr(R"("cluster_version":6)"));
+  EXPECT_LE(test_.measure_gap_ms(3s), 100);
+  expect_engine_version(4);
+  // The snapshots and entries of the newer formats load again.
+  roll_to(/*is_newer=*/true);
+}
+
+TEST_F(RollingUpgrade, FinalizationWaitsForANodeThatIsDown) {
+  roll_to(/*is_newer=*/true);
+  dst::SimulatedNode& simulator = *test_.cluster.select_nodes(NodeRole::kSimulator).front();
+  restart_node(simulator, /*is_newer=*/false);
+  simulator.machine->kill_process();
+  const HttpResponse response = finalize_upgrade();
+  EXPECT_EQ(response.status, 409);
+  EXPECT_THAT(response.body, HasSubstr(fmt::format("node_id={}", simulator.config.node_id)));
+  expect_engine_version(3);
+}
+
+TEST_F(RollingUpgrade, NodesThatRollBackDuringTheFinalizationAreRefused) {
+  roll_to(/*is_newer=*/true);
+  ClassroomCluster::Nodes nodes;
+  for (const NodeRole role : {NodeRole::kSequencer, NodeRole::kSimulator, NodeRole::kGateway}) {
+    nodes.push_back(test_.cluster.select_nodes(role).back());
+    nodes.back()->machine->kill_process();
+  }
+  EXPECT_EQ(finalize_upgrade().status, 200);
+  for (dst::SimulatedNode* node : nodes) {
+    start_release(*node, /*is_newer=*/false);
+  }
+  test_.simulation.run_for(3s);
+  for (const dst::SimulatedNode* node : nodes) {
+    EXPECT_FALSE(get_gateway_view().find_node(node->config.node_id)->is_alive());
+    EXPECT_FALSE(node->node->get_cluster().check_readiness());
+  }
+  EXPECT_LE(test_.measure_gap_ms(1s), 100);
+  for (dst::SimulatedNode* node : nodes) {
+    start_release(*node, /*is_newer=*/true);
+  }
+  test_.run_until([&] { return find_cluster_problems(get_gateway_view()).empty(); });
+}
+
+}  // namespace
+}  // namespace tickarena
