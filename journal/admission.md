@@ -27,11 +27,24 @@ Each sequencer queues wakes, and uses its share of the headroom that simulators 
 The signal is the median tick age above its recent minimum, which leaves out the constant delays that misled the prototype below.
 
 `class_surge` at an eighth of its size, on 4 cores of a shared machine without TLS, one run each, the first under more outside load: the running classes' p99
-fell from 834 to 47 ms, and their slowest rose from 37 to 60 ticks/s. The parts were not measured separately, and the thresholds are not calibrated on 32 cores.
+fell from 834 to 47 ms, and their slowest rose from 37 to 60 ticks/s. The parts were not measured separately.
 Those runs had no reservations.
 
 Clients of 0.3.0 reject an unknown stream state, so routers send `overloaded` for a waiting arena. The client core reports `waiting` for an overloaded
 arena without a tick, or without one for 3 s. The API has the leader's exact state.
+
+## On 32 idle cores
+
+One run each, with TLS unless stated. `class_surge` kept the running classes at a p99 of 21 ms and 60 ticks/s, with no refused command; 0.3.0 had 2,736 ms.
+The piles took 15.7 to 17.3 of the 18 threads that can step them, so at least 87% of any load that could hold that p99. Before the limit rose from 75 to 85% of the
+threads, the simulators used 14.7 instead of 17.0 cores, at 20 ms. Their cost grows after the admission, which explains the excess over the limit.
+
+**A workload that fits was held.** The first version counted a cluster as established once one replica was 8 s old. `solo_practice` starts 5,000 arenas over 12.5 s,
+and had 346,000 commands refused. I did not log which limit held them. Now most replicas must have been that old, and shed arenas resume at 2% per 0.4 s instead
+of one at a time. With both changes nothing waited, at a p99 of 83 ms. A sequencer now logs each resource while arenas wait.
+
+On a small cluster, all sequencers saw room for one arena at once, admitted one each, and shed them again. Room beyond a sequencer's share is now taken with a probability.
+Its gain was not measured alone.
 
 ## The prototype
 
