@@ -10,7 +10,7 @@ A sequencer that ran 15 of every 50 ms kept its leaderships. [An earlier attempt
 - Only a peer that streams entries gets the failure timeout of 80 ms, or twice its longest recent silence. Idle clusters keep 175 ms.
 - A sequencer recomputes its leadership penalty for a map only if its own eviction changed. Doing so for each map failed two controller tests; the mechanism was not traced.
 
-One run each on 32 idle cores: `slow_nodes` had a p99 of 34 ms and a p99.9 of 59 ms (0.3.0: 130 and 220). An eviction follows a fault by 0.3 to 0.7 s, and those periods are
+One run each on 32 idle cores: `slow_nodes` had a p99 of 34 ms and a p99.9 of 59 ms (0.3.0: 130 and 220). In a smaller run, an eviction followed its fault by 0.3 to 0.7 s. Those periods are
 about 1% of the run, so I expect only a lower threshold to reach 33 ms. It would evict a node for two long stalls. In `failover`, a student's gap was 27 and 98 ms for a killed and a
 frozen sequencer, and 35 and 24 ms for a killed and a diverged simulator.
 
