@@ -10,7 +10,7 @@ Closing joints in the step in which they open left 2 of 12 known seeds.
 
 The remainder is charged to a hashed reserve per body. The limit is 1/64 of the island's potential and spring energy and of what it
 has dissipated. Beyond it, the step's corrections are reverted: the island gets the poses to which its velocities alone lead, or else
-its start poses. If another island has moved into those, its step is undone too.
+1/2, 1/4, 1/16 or none of its motion. If another island has moved into those, its step is undone too.
 An edit, a force or a motor lifts the limit until the island has no open joint and no deep overlap, so a new joint still lifts its load.
 
 | Variant | Result |
@@ -37,6 +37,7 @@ the debt is repaid, or at once after an edit or under power. The period lets an 
 
 Resuming after 32 steps despite a debt changed nothing that mattered. Clearing the impulses at a second revert seemed needless too, until
 1 of 10,000 seeds (2002347) stalled without corrections: in a jointed pile with mass ratios of 1,000, the warm start alone did the work.
+Then 1 of 20,000 (3016460) did: each step overshot the minimum of its springs' energy. The partial motions free it.
 The gap of 3.5 cm in 709310 was wrongly attributed to the bound. It opens later, with a positive reserve, when the linkage is part of a pile and its
 joints are soft: 7 of 2,400 seeds without any revert end with over 2 cm.
 

@@ -209,6 +209,17 @@ void displace_body(const Pose& start, const Twist& displacement, Body& body) {
       compute_rotation(body.motion.angle)};
 }
 
+void assign_pose(const Pose& pose, Body& body) {
+  body.transform = {pose.position, compute_rotation(pose.angle)};
+  body.motion.angle = pose.angle;
+}
+
+Pose interpolate_pose(const Pose& start, const Pose& end, int32_t fraction) {
+  const auto turn = static_cast<int32_t>(end.angle - start.angle);
+  return {start.position + scale(end.position - start.position, fraction),
+          start.angle + static_cast<Angle>(multiply(turn, fraction, kUnitFractionBits))};
+}
+
 Fixed to_spin(const State& state, BodyIndex index, Fixed angular_velocity) {
   const Traits& traits = state.bounds[index].traits;
   return clamp_magnitude(

@@ -45,4 +45,9 @@ void displace_body(const Pose& start, const Twist& displacement, Body& body);
 [[nodiscard]] Precise compute_precise_velocity_change(const BodyProperties& properties,
                                                       int64_t force);
 
+void assign_pose(const Pose& pose, Body& body);
+
+/// Returns the pose after the Q1.30 `fraction` of the motion from `start` to `end`.
+[[nodiscard]] Pose interpolate_pose(const Pose& start, const Pose& end, int32_t fraction);
+
 }  // namespace tickarena::physics

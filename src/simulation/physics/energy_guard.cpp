@@ -452,19 +452,31 @@ void EnergyGuard::revert_corrections(State& state, Workspace& workspace, const I
   suspend_corrections(state, bodies);
   solved_bodies_.clear();
   save_solved_bodies(state, bodies);
+  const auto is_valid = [&] {
+    return !find_obstacle(state, workspace, bodies) && check_island(state, workspace, island);
+  };
   // The relaxation has removed the corrections from the velocities.
-  for (const int substep_count : {kSubstepCount, 0}) {
-    for (const BodyIndex index : bodies) {
-      const Motion& start = starts_[index].motion;
-      const Motion& end = state.bodies[index].motion;
-      const auto integrate = [&](Fixed from, Fixed to) { return (from + to) * substep_count / 2; };
-      displace_body(workspace.start_poses[index],
-                    {{integrate(start.velocity.x, end.velocity.x),
-                      integrate(start.velocity.y, end.velocity.y)},
-                     integrate(start.spin, end.spin)},
-                    state.bodies[index]);
+  for (const BodyIndex index : bodies) {
+    const Motion& start = starts_[index].motion;
+    const Motion& end = state.bodies[index].motion;
+    const auto integrate = [](Fixed from, Fixed to) { return (from + to) * kSubstepCount / 2; };
+    displace_body(
+        workspace.start_poses[index],
+        {{integrate(start.velocity.x, end.velocity.x), integrate(start.velocity.y, end.velocity.y)},
+         integrate(start.spin, end.spin)},
+        state.bodies[index]);
+  }
+  if (is_valid()) {
+    return;
+  }
+  // A step that overshoots the minimum of the energy begins by descending.
+  for (const int32_t fraction : {kUnitOne / 2, kUnitOne / 4, kUnitOne / 16, 0}) {
+    for (const auto& [index, solved] : solved_bodies_) {
+      assign_pose(interpolate_pose(workspace.start_poses[index],
+                                   {solved.transform.position, solved.motion.angle}, fraction),
+                  state.bodies[index]);
     }
-    if (!find_obstacle(state, workspace, bodies) && check_island(state, workspace, island)) {
+    if (is_valid()) {
       return;
     }
   }

@@ -44,7 +44,8 @@ class EnergyGuard {
                     bool may_overdraw = false) const;
   bool limit_surplus(State& state, const Workspace& workspace, const Island& island,
                      const Balance& balance, const Boundary& boundary, bool may_overdraw) const;
-  /// Gives the island the poses to which its velocities alone lead, or else its start poses.
+  /// Gives the island the poses to which its velocities alone lead, or else a part of its motion,
+  /// down to none.
   void revert_corrections(State& state, Workspace& workspace, const Island& island);
   void save_solved_bodies(const State& state, IndexRange bodies);
   /// Undoes the step of each island that has moved into the start poses of `island`, or into those

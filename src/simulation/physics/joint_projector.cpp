@@ -24,18 +24,6 @@ constexpr int32_t kProjectionCompliance = kUnitOne >> 16;
 /// The multiplications of one solve.
 constexpr int64_t kProjectionBudgetPerRow = 512;
 
-void assign_pose(const Pose& pose, Body& body) {
-  body.transform = {pose.position, compute_rotation(pose.angle)};
-  body.motion.angle = pose.angle;
-}
-
-/// Returns the pose after the Q1.30 `fraction` of the motion from `start` to `end`.
-Pose interpolate_pose(const Pose& start, const Pose& end, int32_t fraction) {
-  const auto turn = static_cast<int32_t>(end.angle - start.angle);
-  return {start.position + scale(end.position - start.position, fraction),
-          start.angle + static_cast<Angle>(multiply(turn, fraction, kUnitFractionBits))};
-}
-
 /// Moves `bodies` by the solver's velocities, which are distances, or by the greatest fraction of
 /// them that is within the bounds on one iteration.
 void apply_displacements(State& state, const DirectSolver& solver,

@@ -68,7 +68,7 @@ TEST(Invariants, HoldWhenCorrectionsDoMoreWorkThanTheKineticEnergy) {
 }
 
 TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
-  run_trials(0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310, 2'002'347},
+  run_trials(0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310, 2'002'347, 3'016'460},
              [](Trial& trial) {
                RandomScene scene(trial, 30);
                add_struck_linkage(scene, trial);
