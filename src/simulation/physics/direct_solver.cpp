@@ -22,7 +22,7 @@ constexpr int64_t kElementCost = 4;
 constexpr int64_t kFactorCostPerRowMax = 256;
 /// A smaller Q33.30 pivot would be mostly rounding error.
 constexpr int64_t kPivotMin = kUnitOne >> 25;
-/// Bounds the factors, so that a sum of kRowCountMax products of two fits in 128 bits.
+/// Bounds every product, so that sums of kRowCountMax of them cannot overflow.
 constexpr int64_t kProductMax = int64_t{1} << 52;
 
 /// Multiplies by a factor with 30 fraction bits. The result must fit.
@@ -30,45 +30,34 @@ int64_t multiply_wide(int64_t value, int64_t factor) {
   return static_cast<int64_t>((Int128{value} * factor + kUnitOne / 2) >> kUnitFractionBits);
 }
 
-/// Drops 30 fraction bits of a sum of products of factors, whose range only the conditioning of the
-/// matrix bounds.
-int64_t round_saturating(Int128 sum) {
+/// The same for the factors of a matrix, whose range only its conditioning bounds.
+int64_t multiply_saturating(int64_t value, int64_t factor) {
   constexpr int64_t kHighWordLimit = kProductMax >> (64 - kUnitFractionBits);
-  sum += kUnitOne / 2;
-  if (const auto high_word = static_cast<int64_t>(sum >> 64);
+  const Int128 product = Int128{value} * factor + kUnitOne / 2;
+  if (const auto high_word = static_cast<int64_t>(product >> 64);
       high_word < -kHighWordLimit || high_word >= kHighWordLimit) [[unlikely]] {
     return high_word < 0 ? -kProductMax : kProductMax;
   }
-  return static_cast<int64_t>(sum >> kUnitFractionBits);
+  return static_cast<int64_t>(product >> kUnitFractionBits);
 }
 
-int64_t multiply_saturating(int64_t value, int64_t factor) {
-  return round_saturating(Int128{value} * factor);
+int64_t project_twist(const std::array<Fixed, 3>& jacobian, const std::array<int64_t, 3>& twist) {
+  return static_cast<int64_t>((Int128{jacobian[0]} * twist[0] + Int128{jacobian[1]} * twist[1] +
+                               Int128{jacobian[2]} * twist[2]) >>
+                              kFixedFractionBits);
 }
 
-Int128 project_velocity(const std::array<Fixed, 3>& jacobian, const PreciseTwist& twist) {
-  return Int128{jacobian[0]} * twist[0] + Int128{jacobian[1]} * twist[1] +
-         Int128{jacobian[2]} * twist[2];
-}
-
-/// Returns the Q33.30 change in the velocity of `row` per unit of impulse on `other`, through the
-/// body that is on `side` of the one and on `other_side` of the other. The sum fits, because only
-/// the arm of a Jacobian exceeds 1, up to 1,000, and no response exceeds 3.
-int64_t compute_coupling(const DirectRow& row, uint32_t side, const DirectRow& other,
-                         uint32_t other_side) {
-  const std::array<Fixed, 3>& jacobian = row.jacobians[side];
-  const std::array<int64_t, 3>& response = other.responses[other_side];
-  return (jacobian[0] * response[0] + jacobian[1] * response[1] + jacobian[2] * response[2]) >>
-         kFixedFractionBits;
-}
-
-int64_t apply_weight(const DirectRow& row, int64_t velocity) {
-  return row.velocity_weight == kUnitOne ? velocity : multiply_wide(velocity, row.velocity_weight);
-}
-
-int64_t compute_diagonal_entry(const DirectRow& row) {
-  return apply_weight(row, compute_coupling(row, 0, row, 0) + compute_coupling(row, 1, row, 1)) +
-         row.compliance;
+/// Returns the Q33.30 change in the weighted velocity of `row` per unit of impulse on `other`.
+int64_t compute_matrix_entry(const DirectRow& row, const DirectRow& other) {
+  int64_t sum = 0;
+  for (const int side : {0, 1}) {
+    for (const int other_side : {0, 1}) {
+      if (row.is_dynamic[side] && row.body_indices[side] == other.body_indices[other_side]) {
+        sum += project_twist(row.jacobians[side], other.responses[other_side]);
+      }
+    }
+  }
+  return multiply_wide(sum, row.velocity_weight);
 }
 
 int64_t invert_pivot(int64_t pivot) {
@@ -101,7 +90,7 @@ void update_friction_bounds(std::span<DirectRow> rows, size_t index) {
 
 DirectSolver::DirectSolver() {
   free_indices_.reserve(kRowCountMax);
-  elements_.resize(size_t{16} * kRowCountMax);
+  elements_.resize(size_t{32} * kRowCountMax);
 }
 
 void DirectSolver::set_velocity(BodyIndex index, const Twist& velocity) {
@@ -116,33 +105,26 @@ Twist DirectSolver::get_velocity(BodyIndex index, int32_t dither) const {
 }
 
 Precise DirectSolver::compute_row_velocity(const DirectRow& row) const {
-  return static_cast<Precise>(
-      (project_velocity(row.jacobians[0], velocities_[row.body_indices[0]]) +
-       project_velocity(row.jacobians[1], velocities_[row.body_indices[1]])) >>
-      kFixedFractionBits);
+  return project_twist(row.jacobians[0], velocities_[row.body_indices[0]]) +
+         project_twist(row.jacobians[1], velocities_[row.body_indices[1]]);
 }
 
 void DirectSolver::apply_impulse(const DirectRow& row, Precise impulse) {
   // Far above any velocity that the impulses of one solve, which may cancel, can cause in turn.
   constexpr Precise kVelocityMax = to_precise(int64_t{kFixedOne} << 17);
   for (const int side : {0, 1}) {
-    // The responses of a body that is not dynamic are zero.
-    PreciseTwist& velocity = velocities_[row.body_indices[side]];
-    uint64_t offset_bits = 0;
-    for (const int axis : {0, 1, 2}) {
-      velocity[axis] += multiply_wide(impulse, row.responses[side][axis]);
-      offset_bits |= static_cast<uint64_t>(velocity[axis] + kVelocityMax);
-    }
-    if (offset_bits >= 2 * kVelocityMax) [[unlikely]] {
-      for (Precise& component : velocity) {
-        component = std::clamp(component, -kVelocityMax, kVelocityMax);
+    for (int axis = 0; axis < 3 && row.is_dynamic[side]; ++axis) {
+      Precise& velocity = velocities_[row.body_indices[side]][axis];
+      velocity += multiply_wide(impulse, row.responses[side][axis]);
+      if (velocity < -kVelocityMax || velocity > kVelocityMax) [[unlikely]] {
+        velocity = velocity < 0 ? -kVelocityMax : kVelocityMax;
       }
     }
   }
 }
 
 Precise DirectSolver::compute_residual(const DirectRow& row) const {
-  return row.target - apply_weight(row, compute_row_velocity(row)) -
+  return row.target - multiply_wide(compute_row_velocity(row), row.velocity_weight) -
          multiply_wide(row.impulse, row.compliance);
 }
 
@@ -168,8 +150,9 @@ Precise DirectSolver::sweep_rows(std::span<DirectRow> rows) {
                             before == (residual < 0 ? row.impulse_min : row.impulse_max);
     set_impulse(row, is_settled
                          ? before
-                         : before + multiply_saturating(residual,
-                                                        invert_pivot(compute_diagonal_entry(row))));
+                         : before + multiply_saturating(
+                                        residual, invert_pivot(compute_matrix_entry(row, row) +
+                                                               row.compliance)));
     change_max = std::max(
         change_max, std::abs(row.impulse - before) - std::abs(before) / kRelativeToleranceInverse);
   }
@@ -178,98 +161,90 @@ Precise DirectSolver::sweep_rows(std::span<DirectRow> rows) {
 
 void DirectSolver::eliminate_row(std::span<const DirectRow> rows, uint32_t index) {
   const DirectRow& row = rows[index];
-  // The bits of the columns within 64 of the diagonal stay in a register.
-  const uint32_t band_begin = index - std::min(index, 64U);
+  // The bits of the columns within 32 of the diagonal stay in a register.
+  const uint32_t band_begin = index - std::min(index, 32U);
   uint64_t band_bits = 0;
-  bool has_distant_columns = false;
   const auto insert_column = [&](uint32_t column) {
-    if (column >= band_begin) [[likely]] {
+    if (column - band_begin < 64) [[likely]] {
       band_bits |= uint64_t{1} << (column - band_begin);
     } else {
       distant_columns_.insert(column);
-      has_distant_columns = true;
     }
   };
-  int64_t cost = kElementCost;
-  for (const uint32_t side : {0, 1}) {
+  int64_t cost = 0;
+  for (const int side : {0, 1}) {
     for (uint32_t entry = first_entries_[row.body_indices[side]]; entry != kNoIndex;
          entry = next_entries_[entry]) {
       const DirectRow& other = rows[entry / 2];
+      const uint32_t other_side = entry % 2;
+      int64_t sum = project_twist(row.jacobians[side], other.responses[other_side]);
+      if (row.is_dynamic[1 - side] &&
+          row.body_indices[1 - side] == other.body_indices[1 - other_side]) {
+        if (side == 1) {
+          continue;
+        }
+        sum += project_twist(row.jacobians[1], other.responses[1 - other_side]);
+      }
       insert_column(entry / 2);
-      dense_row_[entry / 2].lower +=
-          apply_weight(row, compute_coupling(row, side, other, entry % 2));
-      dense_row_[entry / 2].upper +=
-          apply_weight(other, compute_coupling(other, entry % 2, row, side));
-      cost += 2 * kElementCost;
+      dense_row_[entry / 2] =
+          row.velocity_weight == kUnitOne ? sum : multiply_wide(sum, row.velocity_weight);
+      cost += kElementCost;
     }
   }
-  grow_to(elements_, element_count_ + index);
+  dense_row_[index] += row.compliance;
+  grow_to(elements_, element_count_ + rows.size());
   Element* const elements = elements_.data();
-  Element* const begin = elements + element_count_;
-  Element* end = begin;
-  Int128 pivot_loss = 0;
-  const auto eliminate_column = [&](uint32_t column) {
-    FactorRow& factors = factor_rows_[column];
-    Int128 lower_loss = 0;
-    Int128 upper_loss = 0;
-    for (const Element& element : std::span(elements + factors.begin, elements + factors.end)) {
-      lower_loss += Int128{dense_row_[element.column].lower} * element.values.upper;
-      upper_loss += Int128{dense_row_[element.column].upper} * element.values.lower;
+  uint32_t element_count = element_count_;
+  FactorRow& factors = factor_rows_[index];
+  factors.lower_begin = element_count;
+  while (band_bits != 0 || !distant_columns_.is_empty()) {
+    uint32_t column = band_bits != 0 ? band_begin + std::countr_zero(band_bits) : kRowCountMax;
+    if (!distant_columns_.is_empty() && distant_columns_.get_first() < column) [[unlikely]] {
+      column = distant_columns_.get_first();
+      distant_columns_.erase(column);
+    } else {
+      band_bits &= band_bits - 1;
     }
-    ValuePair& values = dense_row_[column];
-    values = {
-        multiply_saturating(values.lower - round_saturating(lower_loss), factors.inverse_pivot),
-        values.upper - round_saturating(upper_loss)};
-    pivot_loss += Int128{values.lower} * values.upper;
-    *end++ = {values, column};
-    cost += factors.end - factors.begin + 1;
-    // The fill-in of a row is the union of the paths from its entries in the elimination tree.
-    factors.parent = std::min(factors.parent, index);
-    if (factors.parent != index) {
-      insert_column(factors.parent);
+    int64_t value = std::exchange(dense_row_[column], 0);
+    if (column == index) {
+      factors.inverse_pivot = invert_pivot(value);
+      factors.upper_begin = element_count;
+      continue;
     }
-  };
-  while (has_distant_columns && !distant_columns_.is_empty()) {
-    const uint32_t column = distant_columns_.get_first();
-    distant_columns_.erase(column);
-    eliminate_column(column);
+    if (column < index) {
+      const FactorRow pivot = factor_rows_[column];
+      value = multiply_saturating(value, pivot.inverse_pivot);
+      for (uint32_t position = pivot.upper_begin; position < pivot.upper_end; ++position) {
+        const Element element = elements[position];
+        insert_column(element.column);
+        dense_row_[element.column] -= multiply_saturating(element.value, value);
+      }
+      cost += pivot.upper_end - pivot.upper_begin;
+    }
+    elements[element_count++] = {value, column};
   }
-  while (band_bits != 0) {
-    const uint32_t column = band_begin + std::countr_zero(band_bits);
-    band_bits &= band_bits - 1;
-    eliminate_column(column);
-  }
-  for (const Element& element : std::span(begin, end)) {
-    dense_row_[element.column] = {};
-  }
-  factor_rows_[index] = {
-      .begin = element_count_,
-      .end = static_cast<uint32_t>(end - elements),
-      .inverse_pivot = invert_pivot(compute_diagonal_entry(row) - round_saturating(pivot_loss))};
-  element_count_ = factor_rows_[index].end;
+  factors.upper_end = element_count_ = element_count;
   budget_ -= cost;
 }
 
-void DirectSolver::factor_matrix(std::span<const DirectRow> rows, size_t valid_count) {
-  element_count_ = valid_count == 0 ? 0 : factor_rows_[free_indices_[valid_count - 1]].end;
+void DirectSolver::factor_matrix(std::span<const DirectRow> rows) {
+  for (const uint32_t index : free_indices_) {
+    for (const uint32_t side : {0, 1}) {
+      if (rows[index].is_dynamic[side]) {
+        next_entries_[2 * index + side] =
+            std::exchange(first_entries_[rows[index].body_indices[side]], 2 * index + side);
+      }
+    }
+  }
+  element_count_ = 0;
   const int64_t budget_min =
       std::max<int64_t>(budget_ - kFactorCostPerRowMax * std::ssize(rows), 0);
-  for (size_t position = 0; position < free_indices_.size(); ++position) {
-    const uint32_t index = free_indices_[position];
-    if (position < valid_count) {
-      uint32_t& parent = factor_rows_[index].parent;
-      parent = parent > free_indices_[valid_count - 1] ? kRowCountMax : parent;
-    } else if (budget_ > budget_min) {
-      eliminate_row(rows, index);
-    } else {
+  for (const uint32_t index : free_indices_) {
+    if (budget_ <= budget_min) {
       budget_ = 0;
       break;
     }
-    for (const uint32_t side : {0, 1}) {
-      uint16_t& first_entry = first_entries_[rows[index].body_indices[side]];
-      next_entries_[2 * index + side] = first_entry;
-      first_entry = rows[index].is_dynamic[side] ? 2 * index + side : kNoIndex;
-    }
+    eliminate_row(rows, index);
   }
   for (const uint32_t index : free_indices_) {
     for (const BodyIndex body_index : rows[index].body_indices) {
@@ -287,31 +262,25 @@ bool DirectSolver::solve_free_rows(std::span<DirectRow> rows) {
     free_count += rows[index].is_free() ? 1 : 0;
   }
   const std::span<const uint16_t> indices = std::span(buffer).first(free_count);
-  // The factors of a row depend only on the rows before it.
-  const size_t valid_count =
-      factored_rows_ == rows.data()
-          ? std::ranges::mismatch(indices, free_indices_).in1 - indices.begin()
-          : 0;
-  if (valid_count != free_count || valid_count != free_indices_.size()) {
+  if (factored_rows_ != rows.data() || !std::ranges::equal(indices, free_indices_)) {
     free_indices_.assign(indices.begin(), indices.end());
-    factor_matrix(rows, valid_count);
+    factor_matrix(rows);
   }
   if (budget_ <= 0) {
     return true;
   }
-  budget_ -= kRowCost * std::ssize(indices) + 2 * int64_t{element_count_};
+  budget_ -= kRowCost * std::ssize(indices) + element_count_;
   std::array<Precise, kRowCountMax> changes;
-  std::array<Int128, kRowCountMax> upper_sums;
-  const auto get_elements = [elements = elements_.data()](const FactorRow& factors) {
-    return std::span(elements + factors.begin, elements + factors.end);
+  const auto substitute = [&](Precise value, uint32_t begin, uint32_t end) {
+    for (const Element& element : std::span(elements_).subspan(begin, end - begin)) {
+      value -= multiply_saturating(changes[element.column], element.value);
+    }
+    return value;
   };
   for (const uint32_t index : indices) {
-    Int128 sum = 0;
-    for (const Element& element : get_elements(factor_rows_[index])) {
-      sum += Int128{changes[element.column]} * element.values.lower;
-    }
-    changes[index] = compute_residual(rows[index]) - round_saturating(sum);
-    upper_sums[index] = 0;
+    const FactorRow& factors = factor_rows_[index];
+    changes[index] =
+        substitute(compute_residual(rows[index]), factors.lower_begin, factors.upper_begin);
   }
   // The greatest fraction of the changes that keeps every impulse within its bounds, rounded up.
   int64_t fraction = kUnitOne;
@@ -319,10 +288,7 @@ bool DirectSolver::solve_free_rows(std::span<DirectRow> rows) {
     const uint32_t index = indices[position];
     const FactorRow& factors = factor_rows_[index];
     const Precise change = changes[index] = multiply_saturating(
-        changes[index] - round_saturating(upper_sums[index]), factors.inverse_pivot);
-    for (const Element& element : get_elements(factors)) {
-      upper_sums[element.column] += Int128{change} * element.values.upper;
-    }
+        substitute(changes[index], factors.upper_begin, factors.upper_end), factors.inverse_pivot);
     const DirectRow& row = rows[index];
     const Precise range = (change < 0 ? row.impulse_min : row.impulse_max) - row.impulse;
     if (std::abs(change) > std::abs(range)) {

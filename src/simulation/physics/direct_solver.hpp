@@ -77,23 +77,17 @@ class DirectSolver {
   [[nodiscard]] bool resolve_rows(std::span<DirectRow> rows, int64_t& budget, int sweep_count_max);
 
  private:
-  /// An element of L and its mirror image in U, in Q33.30. The two factors have the same pattern.
-  struct ValuePair {
-    int64_t lower = 0;
-    int64_t upper = 0;
-  };
-
+  /// An element of the LU factors that may not be zero, in Q33.30.
   struct Element {
-    ValuePair values;
+    int64_t value = 0;
     uint32_t column = 0;
   };
 
+  /// The positions in `elements_` of a row of L and of the row of U that follows it.
   struct FactorRow {
-    /// The positions in `elements_` of the row of L, without its diagonal.
-    uint32_t begin = 0;
-    uint32_t end = 0;
-    /// The first later row that has an element in this column, or kRowCountMax.
-    uint32_t parent = kRowCountMax;
+    uint32_t lower_begin = 0;
+    uint32_t upper_begin = 0;
+    uint32_t upper_end = 0;
     int64_t inverse_pivot = 0;
   };
 
@@ -102,18 +96,17 @@ class DirectSolver {
   /// Solves each row alone, and returns the greatest change of an impulse beyond its relative
   /// tolerance.
   Precise sweep_rows(std::span<DirectRow> rows);
-  /// Appends row `index` of L and column `index` of U.
+  /// Appends row `index` of the factors.
   void eliminate_row(std::span<const DirectRow> rows, uint32_t index);
-  /// Computes the LU factors of `free_indices_`, as far as the budget lasts. Keeps those of the
-  /// first `valid_count`.
-  void factor_matrix(std::span<const DirectRow> rows, size_t valid_count);
+  /// Computes the LU factors of `free_indices_`, as far as the budget lasts.
+  void factor_matrix(std::span<const DirectRow> rows);
   /// Solves the rows that are not at a bound together. Returns false if one reached its bound
   /// first.
   bool solve_free_rows(std::span<DirectRow> rows);
 
   std::vector<PreciseTwist> velocities_ = std::vector<PreciseTwist>(kBodyCountMax);
-  /// Lists of the factored rows that accelerate each body. An entry is 2 * row index + side. All
-  /// lists are empty outside factor_matrix().
+  /// Lists of the free rows that accelerate each body. An entry is 2 * row index + side. All lists
+  /// are empty outside factor_matrix().
   std::vector<uint16_t> first_entries_ = std::vector<uint16_t>(kBodyCountMax, kNoIndex);
   std::array<uint16_t, size_t{2} * kRowCountMax> next_entries_{};
   /// The rows that the factors include, and their indices. The pointer is null if none are valid.
@@ -123,7 +116,7 @@ class DirectSolver {
   std::vector<Element> elements_;
   uint32_t element_count_ = 0;
   /// The row that eliminate_row() works on. All zero between calls.
-  std::array<ValuePair, kRowCountMax> dense_row_{};
+  std::array<int64_t, kRowCountMax> dense_row_{};
   /// The columns of `dense_row_` that are far from the diagonal. Empty between calls.
   BitSet<kRowCountMax> distant_columns_;
   int64_t budget_ = 0;
