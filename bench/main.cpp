@@ -165,8 +165,9 @@ class CommandLine {
       return to_verdict(run_physics_benchmark(physics_));
     });
     command
-        .add_option("--scene", physics_.scene_name,
-                    "field, scrum, pile, classroom, asleep, two_rovers, chains or many_chains")
+        .add_option(
+            "--scene", physics_.scene_name,
+            "field, scrum, pile, classroom, workshop, asleep, two_rovers, chains or many_chains")
         ->required();
     command.add_option("--report", physics_.report_file, "Output file (JSON)")->required();
     command.add_option("--instruction-set", physics_.instruction_set,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <complex>
 #include <numbers>
 
 #include "simulation/world/scene.hpp"
@@ -31,9 +32,12 @@ BenchmarkScene::BenchmarkScene(std::string_view name) {
     build_scrum();
   } else if (name.ends_with("chains")) {
     build_chains(name == "chains" ? 20 : 250);
-  } else if (name == "classroom") {
+  } else if (name == "classroom" || name == "workshop") {
     half_extent_ = 11;
     build_field(200, 15, 25);
+    if (name == "workshop") {
+      add_workshop_joints();
+    }
   } else {
     build_field(5000, 71, name == "field" ? 300 : name == "two_rovers" ? 2 : 0);
   }
@@ -89,6 +93,38 @@ void BenchmarkScene::build_field(int body_count, int column_count, int rover_cou
     }
   }
   add_enclosure();
+}
+
+void BenchmarkScene::add_workshop_joints() {
+  using physics::JointType;
+  constexpr std::array kTypes = {JointType::kRevolute, JointType::kWeld, JointType::kSpring};
+  constexpr uint32_t kJointCount = 10;
+  for (uint32_t number = 0; number < kJointCount; ++number) {
+    const JointType type = kTypes[number % kTypes.size()];
+    const uint32_t index_b = 17 + 16 * number;
+    const physics::Vector2 position_b = bodies_[index_b].position;
+    const std::complex anchor(
+        physics::to_double(position_b.x),
+        physics::to_double(position_b.y) + (type == JointType::kSpring ? 0.7 : 0));
+    uint32_t index_a = index_b + 1;
+    if (number % 2 == 0) {
+      index_a = static_cast<uint32_t>(bodies_.size());
+      add_wall(anchor.real(), anchor.imag(), 0.05, 0.05);
+    }
+    const physics::BodyDefinition& a = bodies_[index_a];
+    const std::complex local_anchor = (anchor - std::complex(physics::to_double(a.position.x),
+                                                             physics::to_double(a.position.y))) *
+                                      std::polar(1.0, -physics::to_radians(a.angle));
+    physics::JointDefinition& joint = joints_.emplace_back(
+        physics::JointDefinition{.type = type,
+                                 .body_a = {index_a + 1},
+                                 .body_b = {index_b + 1},
+                                 .anchor_a = to_fixed(local_anchor.real(), local_anchor.imag())});
+    if (type == JointType::kRevolute) {
+      joint.motor_speed = to_fixed(3);
+      joint.motor_force_max = physics::to_force(50);
+    }
+  }
 }
 
 void BenchmarkScene::build_scrum() {

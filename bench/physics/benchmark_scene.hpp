@@ -11,8 +11,9 @@
 namespace tickarena::bench {
 
 /// docs/physics.md describes the scenes.
-inline constexpr std::array<std::string_view, 8> kPhysicsSceneNames = {
-    "field", "scrum", "pile", "classroom", "asleep", "two_rovers", "chains", "many_chains"};
+inline constexpr std::array<std::string_view, 9> kPhysicsSceneNames = {
+    "field",  "scrum",      "pile",   "classroom",  "workshop",
+    "asleep", "two_rovers", "chains", "many_chains"};
 
 /// The bodies of a benchmark scene and the controller of its rovers. Other engines can reproduce it
 /// exactly: all its randomness is one xorshift32 stream with seed 1.
@@ -52,6 +53,8 @@ class BenchmarkScene {
   void add_wall(double x, double y, double half_width, double half_height);
   void add_enclosure();
   void build_field(int body_count, int column_count, int rover_count);
+  /// Adds ten joints to a field: motors, welds and springs, between bodies and to static anchors.
+  void add_workshop_joints();
   void build_scrum();
   void build_pile();
   void build_chains(int chain_count);

@@ -128,7 +128,17 @@ Result<FrameProducer> create_replica(const BenchmarkScene& scene) {
   const world::Rectangle bounds{{-half_extent, -half_extent}, {half_extent, half_extent}};
   world::Scene world_scene{
       .settings = scene.get_settings(), .bounds = bounds, .rovers = {.area = bounds}};
-  world_scene.joints = scene.get_joints();
+  // The scene's bodies exclude the rovers, which have no joints.
+  const auto convert_id = [&](BodyId id) {
+    return BodyId{id.value - static_cast<uint32_t>(std::ranges::count_if(
+                                 scene.get_rovers(),
+                                 [&](const auto& rover) { return rover.body_index < id.value; }))};
+  };
+  for (physics::JointDefinition joint : scene.get_joints()) {
+    joint.body_a = convert_id(joint.body_a);
+    joint.body_b = convert_id(joint.body_b);
+    world_scene.joints.push_back(joint);
+  }
   const Bytes claim = world::encode_command(world::ClaimRoverCommand{});
   std::vector<world::TickCommand> claims;
   for (size_t index = 0; index < scene.get_bodies().size(); ++index) {

@@ -20,6 +20,8 @@ constexpr int64_t kNoiseHeight = to_fixed(0.0001);
 constexpr int64_t kUnstableSpeed = to_fixed(1);
 /// A kinematic body gives a body at rest at most this many times its own speed in an impact.
 constexpr int64_t kImpactSpeedFactor = 2;
+/// A solver needs several steps to converge from cleared impulses.
+constexpr uint64_t kImpulseResetPeriod = 8;
 
 /// Returns twice the kinetic energy per unit mass.
 int64_t compute_speed_square(const Motion& motion) {
@@ -251,7 +253,6 @@ void EnergyGuard::begin_step(State& state, Workspace& workspace) {
     if (state.properties[index].energy_surplus == kInitialEnergySurplus) [[unlikely]] {
       const Island& island = table.get_island(table.get_root(index));
       credit_initial_overlaps(state, workspace.graph, table.get_bodies(island));
-      set_energy_reserves(state, workspace, island, kUnsettledEnergyReserve);
     }
   }
   activate_energy_reserves(state, workspace);
@@ -442,12 +443,9 @@ bool EnergyGuard::revert_obstacles(State& state, const Workspace& workspace, con
 
 void EnergyGuard::revert_corrections(State& state, Workspace& workspace, const Island& island) {
   const IndexRange bodies = workspace.island_table.get_bodies(island);
-  // Without corrections, the gain is the work of a warm start that the kernels have not converged.
-  for (const BodyIndex index : bodies) {
-    if (state.uncorrected_bodies.contains(index)) {
-      clear_impulses(state, workspace, island);
-      break;
-    }
+  // Without corrections, the gain is the work of a warm start that has not converged.
+  if (state.step_count % kImpulseResetPeriod == 0 && has_uncorrected_body(state, bodies)) {
+    clear_impulses(state, workspace, island);
   }
   suspend_corrections(state, bodies);
   solved_bodies_.clear();

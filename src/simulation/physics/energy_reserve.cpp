@@ -49,17 +49,16 @@ bool is_joint_closed(const State& state, const Joint& joint) {
   return true;
 }
 
-bool is_island_settled(const State& state, const Workspace& workspace, const Island& island) {
+bool is_body_settled(const State& state, const ContactGraph& graph, BodyIndex index) {
   bool is_settled = true;
-  for (const uint32_t index : workspace.island_table.get_joints(island)) {
-    is_settled = is_settled && is_joint_closed(state, state.joints[index]);
-  }
-  const ContactGraph& graph = workspace.graph;
-  for (const uint32_t index : workspace.island_table.get_contacts(island)) {
+  for_each_joint(state, index, [&](uint32_t joint_index) {
+    is_settled = is_settled && is_joint_closed(state, state.joints[joint_index]);
+  });
+  graph.for_each_contact(index, [&](uint32_t contact_index) {
     is_settled = is_settled &&
-                 get_least_separation(graph.get_contacts()[index], graph.get_manifolds()[index]) >=
-                     -kSettledOverlapMax;
-  }
+                 get_least_separation(graph.get_contacts()[contact_index],
+                                      graph.get_manifolds()[contact_index]) >= -kSettledOverlapMax;
+  });
   return is_settled;
 }
 
@@ -73,26 +72,24 @@ void set_energy_reserves(State& state, const Workspace& workspace, const Island&
 }
 
 void activate_energy_reserves(State& state, const Workspace& workspace) {
-  if (workspace.joint_indices.empty() && state.settings.gravity == Vector2{}) {
-    return;
-  }
-  const IslandTable& table = workspace.island_table;
-  for (const uint16_t root : table.get_roots()) {
-    const Island& island = table.get_island(root);
-    if (!can_store_energy(state, island)) {
-      continue;
-    }
-    bool is_settled = false;
-    for (const BodyIndex index : table.get_bodies(island)) {
-      int64_t& reserve = state.properties[index].energy_reserve;
-      if (reserve != kUnsettledEnergyReserve) {
-        continue;
-      }
-      is_settled = is_settled || is_island_settled(state, workspace, island);
-      if (!is_settled) {
-        break;
-      }
+  const auto activate_reserve = [&](BodyIndex index) {
+    if (int64_t& reserve = state.properties[index].energy_reserve;
+        reserve == kUnsettledEnergyReserve && is_body_settled(state, workspace.graph, index)) {
       reserve = 0;
+    }
+  };
+  const IslandTable& table = workspace.island_table;
+  if (state.settings.gravity != Vector2{}) {
+    // This includes the bodies in free fall, whose first contact may have a deep overlap.
+    std::ranges::for_each(std::span(state.moved_bodies).first(state.moved_body_count),
+                          activate_reserve);
+  } else if (!workspace.joint_indices.empty()) {
+    for (const uint16_t root : table.get_roots()) {
+      if (const Island& island = table.get_island(root); can_store_energy(state, island)) {
+        for (const BodyIndex index : table.get_bodies(island)) {
+          activate_reserve(index);
+        }
+      }
     }
   }
 }
@@ -131,6 +128,15 @@ void suspend_corrections(State& state, IndexRange bodies) {
   for (const BodyIndex index : bodies) {
     state.uncorrected_bodies.insert(index);
   }
+}
+
+bool has_uncorrected_body(const State& state, IndexRange bodies) {
+  for (const BodyIndex index : bodies) {
+    if (state.uncorrected_bodies.contains(index)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void resume_corrections(State& state) {

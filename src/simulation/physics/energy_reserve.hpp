@@ -25,7 +25,7 @@ inline constexpr int64_t kEnergyReserveDivisor = 64;
 void set_energy_reserves(State& state, const Workspace& workspace, const Island& island,
                          int64_t reserve);
 
-/// Replaces kUnsettledEnergyReserve by zero in each island without an open joint or a deep overlap.
+/// Replaces kUnsettledEnergyReserve by zero in each body without an open joint or a deep overlap.
 /// Precedes any modification of the step's manifolds.
 void activate_energy_reserves(State& state, const Workspace& workspace);
 
@@ -45,6 +45,8 @@ void suspend_corrections(State& state, IndexRange bodies);
 
 /// Removes the awake bodies whose corrections are affordable again from State::uncorrected_bodies.
 void resume_corrections(State& state);
+
+[[nodiscard]] bool has_uncorrected_body(const State& state, IndexRange bodies);
 
 /// Returns true if a constraint between the two bodies only keeps its position error constant.
 [[nodiscard]] inline bool are_corrections_suspended(const State& state, BodyIndex index_a,

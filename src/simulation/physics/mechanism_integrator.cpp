@@ -47,6 +47,11 @@ bool is_unilateral(RowKind kind) {
   return kind == RowKind::kNormal || kind == RowKind::kLimit;
 }
 
+/// Divides by 2^`exponent`, rounding toward zero, without a division instruction.
+int64_t divide_by_power_of_two(int64_t value, int exponent) {
+  return (value + ((value >> 63) & ((int64_t{1} << exponent) - 1))) >> exponent;
+}
+
 Precise scale_precise(Precise value, int32_t factor) {
   return static_cast<Precise>((Int128{value} * factor) >> kUnitFractionBits);
 }
@@ -200,8 +205,8 @@ class MechanismIntegrator {
   void set_halving_count(int count) {
     halving_count_ = count;
     for (MechanismRow& row : view_.rows) {
-      row.curvature_velocity =
-          clamp_magnitude(row.substep_curvature_velocity / (1 << count), kCurvatureVelocityMax);
+      row.curvature_velocity = clamp_magnitude(
+          divide_by_power_of_two(row.substep_curvature_velocity, count), kCurvatureVelocityMax);
     }
   }
 
@@ -218,7 +223,8 @@ class MechanismIntegrator {
     for (const int axis : {0, 1, 2}) {
       const Precise mean =
           (body.velocity[axis] + solver_.get_precise_velocity(body.index)[axis]) / 2;
-      sum[axis] = std::clamp(sum[axis] + mean / (1 << halving_count_), -kLimit, kLimit);
+      sum[axis] =
+          std::clamp(sum[axis] + divide_by_power_of_two(mean, halving_count_), -kLimit, kLimit);
     }
     return sum;
   }
@@ -368,9 +374,9 @@ class MechanismIntegrator {
     const SourceRow& source = row.source;
     const Precise start_velocity = solver_.compute_row_velocity(equation);
     const int32_t interval_count = 1 << halving_count_;
-    equation.impulse = row.impulse / interval_count;
+    equation.impulse = divide_by_power_of_two(row.impulse, halving_count_);
     equation.impulse_max = source.kind == RowKind::kMotor || source.impulse_max == 0
-                               ? to_precise(source.impulse_max) / interval_count
+                               ? to_precise(source.impulse_max) >> halving_count_
                                : to_precise(DirectSolver::kImpulseMax);
     equation.impulse_min = is_unilateral(source.kind) ? 0 : -equation.impulse_max;
     equation.compliance = row.compliance * interval_count *
@@ -443,7 +449,8 @@ class MechanismIntegrator {
     Int128 error = 0;
     for (size_t index = 0; index < view_.rows.size(); ++index) {
       const MechanismRow& row = view_.rows[index];
-      const Precise change = view_.equations[index].impulse - row.impulse / (1 << halving_count_);
+      const Precise change =
+          view_.equations[index].impulse - divide_by_power_of_two(row.impulse, halving_count_);
       if (row.source.kind == RowKind::kRigid &&
           std::abs(row.curvature_velocity) > (kCurvatureNoiseMax << halving_count_)) {
         error += Int128{compute_reduced_mass(state_, row.source.constraint)} *

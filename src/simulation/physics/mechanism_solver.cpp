@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/joint_solver.hpp"
 #include "simulation/physics/method_selector.hpp"
 
@@ -303,7 +304,9 @@ void MechanismSolver::add_mechanism(const State& state, Workspace& workspace, ui
     }
   }
   mechanism.budget = compute_budget(island, mechanism.row_count);
+  // An open joint that is not corrected needs no large step.
   mechanism.is_abandoned |=
+      !has_uncorrected_body(state, workspace.island_table.get_bodies(island)) &&
       std::ranges::any_of(get_view(mechanism).rows, [](const MechanismRow& row) {
         return row.source.kind == RowKind::kRigid && std::abs(row.source.error) > kJointErrorMax;
       });

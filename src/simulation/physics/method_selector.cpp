@@ -6,6 +6,7 @@
 
 #include "simulation/physics/accuracy.hpp"
 #include "simulation/physics/energy_limiter.hpp"
+#include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/island_profile.hpp"
 #include "simulation/physics/narrow_phase.hpp"
 #include "simulation/physics/workspace.hpp"
@@ -167,7 +168,10 @@ IslandMethod select_precise_method(const State& state, const Workspace& workspac
   if (island.joints.count == 0) {
     select_stack_method(state, island, profile, method);
   } else {
-    method.is_mechanism = island.contacts.count <= kContactCountMax + island.joints.count;
+    // An island at the bound on regained energy cannot afford the errors of the kernels.
+    method.is_mechanism = island.contacts.count <= kContactCountMax + island.joints.count ||
+                          (!state.uncorrected_bodies.is_empty() &&
+                           has_uncorrected_body(state, workspace.island_table.get_bodies(island)));
   }
   return method;
 }

@@ -49,7 +49,7 @@ inline constexpr int64_t kInitialEnergySurplus = -1;
 /// Bound on the magnitude of that field.
 inline constexpr int64_t kEnergySurplusMax = int64_t{kSolverSpeedMax} * kSolverSpeedMax;
 /// Values of BodyProperties::energy_reserve that do not limit corrections: from an edit until the
-/// island has no open joint and no deep overlap, and while it is powered.
+/// body has no open joint and no deep overlap, and while it is powered.
 inline constexpr int64_t kUnsettledEnergyReserve = kEnergySurplusMax + 1;
 inline constexpr int64_t kPoweredEnergyReserve = kEnergySurplusMax + 2;
 

@@ -67,6 +67,16 @@ TEST(Invariants, HoldWhenCorrectionsDoMoreWorkThanTheKineticEnergy) {
   run_trials(0, {411'710, 420'407, 600'247}, check_struck_linkage);
 }
 
+TEST(Invariants, HoldWhenABodyFirstTouchesAnIslandWithADeepOverlap) {
+  run_trials(0, {4'018'488}, [](Trial& trial) {
+    RandomScene scene(trial, 30);
+    // The step count selects the rounding that this failure needs.
+    scene.world.run_for(0.1);
+    add_struck_linkage(scene, trial);
+    check_unpowered_scene(scene, trial);
+  });
+}
+
 TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
   run_trials(0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310, 2'002'347, 3'016'460},
              [](Trial& trial) {
