@@ -43,10 +43,11 @@ void IslandProjector::measure_joints(const State& state, Workspace& workspace) {
     const Joint& source_joint = state.joints[joint_index];
     const uint16_t root = workspace.island_table.get_root(
         source_joint.body_indices[source_joint.constants.share_a == 0 ? 1 : 0]);
-    if (!workspace.island_table.get_island(root).method.is_projectable) {
+    if (!workspace.island_table.get_island(root).method.is_projectable ||
+        source_joint.definition.type == JointType::kSpring) {
       continue;
     }
-    // is_kernel_sufficient() admits only joints whose rows are all rigid.
+    // The other joints of a projectable island have only rigid rows.
     export_joint_rows(workspace, joint_index, joint);
     for (const SourceRow& source : joint.get_rows()) {
       const ConstraintRow& row = source.constraint;
@@ -171,7 +172,9 @@ void IslandProjector::project_island(State& state, Workspace& workspace, uint32_
     }
   }
   for (const uint16_t index : workspace.island_table.get_joints(island)) {
-    constraints_.push_back({state.joints[index].body_indices, index, false});
+    if (state.joints[index].definition.type != JointType::kSpring) {
+      constraints_.push_back({state.joints[index].body_indices, index, false});
+    }
   }
   if (constraints_.size() > kConstraintCountMax) {
     return;

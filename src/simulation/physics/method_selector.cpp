@@ -52,6 +52,21 @@ bool has_impact(const State& state, ContactGraph::Contact contact, const Manifol
                              << (kFixedFractionBits - kImpulseFractionBits)) > kImpactSpeedMin;
 }
 
+bool has_motor_or_limits(const JointDefinition& joint) {
+  return (joint.type == JointType::kRevolute || joint.type == JointType::kPrismatic) &&
+         (joint.has_limits || joint.motor_force_max != 0);
+}
+
+/// Returns true if each body is static or has no other joint. The kernels solve such a joint
+/// exactly.
+bool is_single_joint(const State& state, const Joint& joint) {
+  return std::ranges::all_of(joint.body_indices, [&](BodyIndex index) {
+    const BodyProperties& properties = state.properties[index];
+    return properties.type == BodyType::kStatic ||
+           (properties.type == BodyType::kDynamic && properties.joint_count == 1);
+  });
+}
+
 bool admits_exact_damped_impacts(const Island& island) {
   return island.joints.count == 0 && !island.touches_kinematic_body &&
          island.contacts.count <= kExactImpactContactCountMax;
@@ -95,6 +110,9 @@ IslandMethod select_kernel_method(const State& state, const Workspace& workspace
     return method;
   }
   method.is_projectable = true;
+  for (const uint32_t index : workspace.island_table.get_joints(island)) {
+    method.is_projectable &= !has_motor_or_limits(state.joints[index].definition);
+  }
   method.has_exact_impacts = island.is_struck && admits_exact_damped_impacts(island);
   if (island.touches_kinematic_body) {
     uint16_t immovable_index = kNoIndex;
@@ -231,30 +249,44 @@ bool is_kernel_sufficient(const State& state, const Joint& joint) {
   // Stretches the joint by 2 mm.
   constexpr Fixed kImpulseMax = to_fixed(1);
   const JointDefinition& definition = joint.definition;
+  if (!is_damped_floor(state) || std::ranges::any_of(joint.impulses, [](int32_t impulse) {
+        return std::abs(impulse) > kImpulseMax;
+      })) {
+    return false;
+  }
+  const auto [index_a, index_b] = joint.body_indices;
   const int32_t share_a = joint.constants.share_a;
-  if (!is_damped_floor(state) || std::min(share_a, kUnitOne - share_a) < kDampedShareMin ||
-      std::abs(joint.impulses[0]) > kImpulseMax) {
+  const bool has_even_masses = std::min(share_a, kUnitOne - share_a) >= kDampedShareMin;
+  const bool is_single = is_single_joint(state, joint);
+  if (!has_even_masses && !(is_single && (share_a == 0 || share_a == kUnitOne))) {
     return false;
   }
-  if (definition.type == JointType::kRevolute) {
-    const auto is_turning_slowly = [&](BodyIndex index) {
-      const int64_t spin = state.bodies[index].motion.spin;
-      const int64_t spin_max = kTurnRateMax * state.bounds[index].traits.gyration_radius;
-      return spin * spin <= spin_max * spin_max / kFixedOne * state.settings.linear_damping;
-    };
-    return !definition.has_limits && definition.motor_force_max == 0 &&
-           std::abs(joint.impulses[1]) <= kImpulseMax &&
-           std::ranges::all_of(joint.body_indices, is_turning_slowly);
+  const auto is_turning_slowly = [&](BodyIndex index) {
+    const int64_t spin = state.bodies[index].motion.spin;
+    const int64_t spin_max = kTurnRateMax * state.bounds[index].traits.gyration_radius;
+    return spin * spin <= spin_max * spin_max / kFixedOne * state.settings.linear_damping;
+  };
+  const bool are_anchors_central =
+      definition.anchor_a == Vector2{} && definition.anchor_b == Vector2{};
+  // A central anchor does not move as its body turns.
+  const bool are_levers_slow = (definition.anchor_a == Vector2{} || is_turning_slowly(index_a)) &&
+                               (definition.anchor_b == Vector2{} || is_turning_slowly(index_b));
+  const bool are_both_slow = is_turning_slowly(index_a) && is_turning_slowly(index_b);
+  if (!has_rest_length(definition.type)) {
+    const bool is_hinge = definition.type == JointType::kRevolute;
+    return is_single ? (is_hinge ? are_levers_slow : are_both_slow)
+                     : is_hinge && !has_motor_or_limits(definition) && are_both_slow;
   }
-  if (definition.type != JointType::kDistance || definition.anchor_a != Vector2{} ||
-      definition.anchor_b != Vector2{}) {
+  if (is_single ? !are_levers_slow
+                : definition.type == JointType::kSpring || !are_anchors_central) {
     return false;
   }
-  const Vector2 velocity = state.bodies[joint.body_indices[1]].motion.velocity -
-                           state.bodies[joint.body_indices[0]].motion.velocity;
+  const Vector2 velocity =
+      state.bodies[index_b].motion.velocity - state.bodies[index_a].motion.velocity;
   const int64_t speed_max = kTurnRateMax * definition.length;
-  return dot(velocity, velocity) <=
-         speed_max * speed_max / kFixedOne * state.settings.linear_damping;
+  return definition.type == JointType::kSpring ||
+         dot(velocity, velocity) <=
+             speed_max * speed_max / kFixedOne * state.settings.linear_damping;
 }
 
 bool has_turning_surface(ContactGraph::Contact contact, Fixed spin_a, Fixed spin_b) {

@@ -15,7 +15,8 @@ inline constexpr uint32_t kRefinedContactCountMax = 512;
 
 /// Returns true for a slowly turning, lightly loaded distance joint between the centers of similar
 /// bodies on a damped floor. There the kernels err by under 1% of what damping removes.
-/// The same holds for such hinges without a motor or limits.
+/// The same holds for such hinges without a motor or limits, and for any such joint whose bodies
+/// are static or have no other joint.
 [[nodiscard]] bool is_kernel_sufficient(const State& state, const Joint& joint);
 
 /// Returns true for two turning polygons, or for a turning polygon and a ball.
