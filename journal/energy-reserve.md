@@ -11,7 +11,7 @@ Closing joints in the step in which they open left 2 of 12 known seeds.
 The remainder is charged to a hashed reserve per body. The limit is 1/64 of the island's potential and spring energy and of what it
 has dissipated. Beyond it, the step's corrections are reverted: the island gets the poses to which its velocities alone lead, or else
 1/2, 1/4, 1/16 or none of its motion. If another island has moved into those, its step is undone too.
-An edit, a force or a motor lifts the limit until the island has no open joint and no deep overlap, so a new joint still lifts its load.
+An edit, a force or a motor lifts the limit until the body has no open joint and no deep overlap, so a new joint still lifts its load.
 
 | Variant | Result |
 |---|---|
@@ -44,5 +44,18 @@ joints are soft: 7 of 2,400 seeds without any revert end with over 2 cm.
 One of 6,000 fresh seeds (1002239) still stalled, for another reason. A stiff spring on a long lever of a small body was softened for
 stability, here about a hundredfold, while the guard counted its nominal energy. Each step that stretched it was a gain, so the guard first
 braked the load and then froze it. Such a spring now keeps its stiffness and gets damping instead. The longest stall of those seeds is then 2 steps.
+
+Those seeds are chaotic, so a change of rounding brought the last stall back. 120 seeds that reach the bound, each with 12 other roundings, are a better measure:
+
+| Variant | Runs of 1,440 with a stall of over 30 steps |
+|---|---|
+| The remedies above | 23 |
+| Impulses are cleared only in every eighth step, so that a solver can converge | 18 |
+| Instead, a jointed island at the bound gets the exact solver whatever its contacts | 8 |
+| Both | 4, all of one cantilever (4026761) that exhausts the exact solver's budget |
+| Both, and 4 or 16 times the budget (8 is chosen) | None of six runs of that seed; the longest is 17 or 0 steps |
+
+One of those runs regained 2.3%. A body that had never had a contact made its whole island unlimited until none of the island's overlaps was deep.
+A reserve now becomes active when its own body has no deep overlap or open joint.
 
 No seed has had an obstacle in its start poses. With a revert forced in every seventh step, 15 of 2,400 had one, and no center entered a body.

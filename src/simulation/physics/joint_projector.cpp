@@ -20,6 +20,8 @@ constexpr int kMotionHalvingCountMax = 4;
 /// Bounds on one iteration, within which the rows are nearly linear, in m and rad.
 constexpr int64_t kIterationTravelMax = to_fixed(0.5);
 constexpr int64_t kIterationTurnMax = to_fixed(0.5);
+/// Per axis, from the start pose. Queries and checkpoints rely on a body being near its box.
+constexpr int64_t kProjectedTravelMax = 3 * kSpeedMax / (2 * kStepsPerSecond);
 constexpr int32_t kProjectionCompliance = kUnitOne >> 16;
 /// The multiplications of one solve.
 constexpr int64_t kProjectionBudgetPerRow = 512;
@@ -105,7 +107,12 @@ JointProjector::Outcome JointProjector::project_poses(State& state, Workspace& w
     }
     apply_displacements(state, solver, bodies_);
   }
-  return Outcome::kClosed;
+  const bool is_within_travel_limit = std::ranges::all_of(bodies_, [&](BodyIndex index) {
+    const Vector2 travel =
+        state.bodies[index].transform.position - workspace.start_poses[index].position;
+    return std::max(std::abs(travel.x), std::abs(travel.y)) <= kProjectedTravelMax;
+  });
+  return is_within_travel_limit ? Outcome::kClosed : Outcome::kOpen;
 }
 
 void JointProjector::project_velocities(State& state, Workspace& workspace) {

@@ -18,6 +18,8 @@ constexpr int64_t kJointedBudgetMax = 1'048'576;
 constexpr int64_t kUnjointedBudgetMax = 1'048'576;
 /// The bound on the sum for one island, however often its mechanism is prepared again in a step.
 constexpr int64_t kIslandBudget = 1'572'864;
+/// The budget at the bound on regained energy, where the kernels' fallback would be reverted.
+constexpr int64_t kUncorrectedIslandBudget = 8 * kIslandBudget;
 /// The kernels first close a joint that is wider open.
 constexpr Fixed kJointErrorMax = to_fixed(0.1);
 
@@ -303,10 +305,10 @@ void MechanismSolver::add_mechanism(const State& state, Workspace& workspace, ui
       add_joint_rows(state, workspace, constraint.index, constraint.is_in_loop);
     }
   }
-  mechanism.budget = compute_budget(island, mechanism.row_count);
-  // An open joint that is not corrected needs no large step.
+  mechanism.budget = has_uncorrected_body(state, workspace.island_table.get_bodies(island))
+                         ? kUncorrectedIslandBudget - island.work.mechanism
+                         : compute_budget(island, mechanism.row_count);
   mechanism.is_abandoned |=
-      !has_uncorrected_body(state, workspace.island_table.get_bodies(island)) &&
       std::ranges::any_of(get_view(mechanism).rows, [](const MechanismRow& row) {
         return row.source.kind == RowKind::kRigid && std::abs(row.source.error) > kJointErrorMax;
       });
