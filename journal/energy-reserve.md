@@ -53,7 +53,7 @@ Those seeds are chaotic, so a change of rounding brought the last stall back. 12
 | Impulses are cleared only in every eighth step, so that a solver can converge | 18 |
 | Instead, a jointed island at the bound gets the exact solver whatever its contacts | 8 |
 | Both | 4, all of one cantilever (4026761) that exhausts the exact solver's budget |
-| Both, and 4 or 16 times the budget (8 is chosen) | None of six runs of that seed; the longest is 17 or 0 steps |
+| Both, and 4 (chosen) or 16 times the budget | None of six runs of that seed; the longest is 17 or 0 steps |
 
 One of those runs regained 2.3%. A body that had never had a contact made its whole island unlimited until none of the island's overlaps was deep.
 A reserve now becomes active when its own body has no deep overlap or open joint.

@@ -469,6 +469,7 @@ void EnergyGuard::revert_corrections(State& state, Workspace& workspace, const I
   }
   // A step that overshoots the minimum of the energy begins by descending.
   for (const int32_t fraction : {kUnitOne / 2, kUnitOne / 4, kUnitOne / 16, 0}) {
+    state.stalled_island_count += fraction == 0 ? 1 : 0;
     for (const auto& [index, solved] : solved_bodies_) {
       assign_pose(interpolate_pose(workspace.start_poses[index],
                                    {solved.transform.position, solved.motion.angle}, fraction),

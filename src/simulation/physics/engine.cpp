@@ -52,6 +52,10 @@ bool Engine::has_awake_bodies() const {
   return !state_->awake_bodies.is_empty();
 }
 
+uint32_t Engine::get_stalled_island_count() const {
+  return state_->stalled_island_count;
+}
+
 std::optional<BodyIndex> Engine::find_body(BodyId body_id) const {
   return state_->body_ids.find_index(body_id);
 }

@@ -141,6 +141,8 @@ class Engine {
   [[nodiscard]] Statistics get_statistics() const;
   /// Returns false if a step would move nothing.
   [[nodiscard]] bool has_awake_bodies() const;
+  /// Returns how many islands the bound on regained energy has kept from moving in the last step.
+  [[nodiscard]] uint32_t get_stalled_island_count() const;
 
   [[nodiscard]] std::optional<BodyIndex> find_body(BodyId body_id) const;
   [[nodiscard]] BodyIndex get_body_index_limit() const;

@@ -19,7 +19,7 @@ constexpr int64_t kUnjointedBudgetMax = 1'048'576;
 /// The bound on the sum for one island, however often its mechanism is prepared again in a step.
 constexpr int64_t kIslandBudget = 1'572'864;
 /// The budget at the bound on regained energy, where the kernels' fallback would be reverted.
-constexpr int64_t kUncorrectedIslandBudget = 8 * kIslandBudget;
+constexpr int64_t kUncorrectedIslandBudget = 4 * kIslandBudget;
 /// The kernels first close a joint that is wider open.
 constexpr Fixed kJointErrorMax = to_fixed(0.1);
 

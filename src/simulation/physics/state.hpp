@@ -231,6 +231,8 @@ struct alignas(64) State {
   Settings settings;
   uint64_t step_count = 0;
   uint32_t contact_count = 0;
+  /// See Engine::get_stalled_island_count(). Neither saved nor hashed, because no step reads it.
+  uint16_t stalled_island_count = 0;
   /// True if the next step must delete pairs of removed or newly jointed bodies.
   bool has_obsolete_pairs = false;
 

@@ -151,6 +151,7 @@ void Engine::step() {
   ++state.step_count;
   state.moved_body_count = 0;
   state.contact_count = 0;
+  state.stalled_island_count = 0;
   if (state.has_obsolete_pairs) {
     delete_obsolete_pairs(state);
   }

@@ -1,7 +1,4 @@
-#include <utility>
-
 #include "random_scene.hpp"
-#include "simulation/physics/parameters.hpp"
 
 namespace tickarena::physics {
 namespace {
@@ -77,36 +74,26 @@ TEST(Invariants, HoldWhenABodyFirstTouchesAnIslandWithADeepOverlap) {
   });
 }
 
+void check_absence_of_stalls(Trial& trial) {
+  RandomScene scene(trial, 30);
+  add_struck_linkage(scene, trial);
+  scene.add_static_bodies();
+  Engine& engine = scene.world.engine;
+  InvariantChecker checker(engine);
+  uint32_t stalled_step_count = 0;
+  for (int step = 0; step < 3 * kStepCount; ++step) {
+    engine.step();
+    checker.check_step();
+    stalled_step_count += engine.get_stalled_island_count();
+  }
+  trial.expect_below("stalled_step_count", stalled_step_count, 10);
+  trial.expect_below("energy_gain", checker.get_energy_gain(), kEnergyGainMax);
+}
+
 TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
   run_trials(
-      0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310, 2'002'347, 3'016'460, 4'026'761},
-      [](Trial& trial) {
-        RandomScene scene(trial, 30);
-        add_struck_linkage(scene, trial);
-        scene.add_static_bodies();
-        Engine& engine = scene.world.engine;
-        InvariantChecker checker(engine);
-        std::vector<Vector2> positions(engine.get_body_index_limit());
-        int stalled_step_count = 0;
-        int stalled_step_count_max = 0;
-        for (int step = 0; step < 3 * kStepCount; ++step) {
-          engine.step();
-          checker.check_step();
-          // A reverted step leaves every body of its island at exactly the same position.
-          int stalled_body_count = 0;
-          for (BodyIndex index = 0; index < positions.size(); ++index) {
-            const BodyState body = engine.get_body_state(index);
-            const bool is_unmoved =
-                std::exchange(positions[index], body.pose.position) == body.pose.position;
-            stalled_body_count += body.is_awake && is_unmoved ? 1 : 0;
-          }
-          stalled_step_count = stalled_body_count >= 10 ? stalled_step_count + 1 : 0;
-          stalled_step_count_max = std::max(stalled_step_count_max, stalled_step_count);
-        }
-        // An island at rest would sleep after this many steps.
-        trial.expect_below("stalled_step_count", stalled_step_count_max, kRestStepCount + 5);
-        trial.expect_below("energy_gain", checker.get_energy_gain(), kEnergyGainMax);
-      });
+      0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310, 1'002'239, 3'016'460, 4'026'761},
+      check_absence_of_stalls);
 }
 
 TEST(Invariants, StiffSpringOnALongLeverLetsItsLoadSwing) {
