@@ -7,23 +7,23 @@
 namespace tickarena {
 
 inline constexpr auto kCurrentHashes = std::to_array<uint64_t>({
-    0x8c33eebfc01907be,  // seed=26
-    0x5edcf90836fc4e08,  // seed=27
-    0x6c934477b920b7ec,  // seed=28
-    0x7e4b3ae37dd783c8,  // seed=29
-    0x25df6812eb886c49,  // seed=30
-    0x5cd4ff935d4c81a7,  // seed=31
-    0xed233115bec6277b,  // seed=32
-    0x2e7e37da6e79ff26,  // world kind=0 versions=1,4
-    0xee7971c91eb1ab96,  // world kind=1 versions=1,4
-    0xbadf21a8b51a8ee6,  // world kind=0 versions=2,4
-    0x433d879fdf0e6742,  // world kind=1 versions=2,4
-    0xa5e5faf45ed8a711,  // world kind=0 versions=3,4
-    0x0e9b96e310327191,  // world kind=1 versions=3,4
-    0xf59f41c1ab2f8ba1,  // world kind=0 versions=4,4
-    0xae43aaae69aa2265,  // world kind=1 versions=4,4
+    0x9724d71c3ac3bfa8,  // seed=26
+    0x49bcc17cf06b2c21,  // seed=27
+    0x766a78c525270ec9,  // seed=28
+    0xb959e235adf15b8f,  // seed=29
+    0x9989a2d72f047eab,  // seed=30
+    0x2e0e625a21e5406b,  // seed=31
+    0x8486ee5646f090de,  // seed=32
+    0xa37b5808e371b24b,  // world kind=0 versions=1,4
+    0x9f5e4158f88fa012,  // world kind=1 versions=1,4
+    0x54386f26564322a4,  // world kind=0 versions=2,4
+    0xed99df4f5424aa31,  // world kind=1 versions=2,4
+    0x5d764cec567471f0,  // world kind=0 versions=3,4
+    0x62c1ae053ebf2a6f,  // world kind=1 versions=3,4
+    0x44278ff582fcb8fb,  // world kind=0 versions=4,4
+    0xfde4e14bcdffb27d,  // world kind=1 versions=4,4
     0x4e46cb7576f9fd8f,  // world kind=2 versions=4,4
-    0x8155f74ede2198ef,  // world kind=3 versions=4,4
+    0x27a34bd20c9edf31,  // world kind=3 versions=4,4
 });
 
 }  // namespace tickarena
