@@ -23,8 +23,28 @@ Figures are CPU time of two builds that share one core of a loaded Xeon at 2.8 G
 A mismatch of a digest enters the hash, and a match changes nothing, so observers that are not in the log can read freely.
 Hashing the values that a tick reads would need no digests, but every reader would have to be part of the log.
 
+## Against 0.3.0
+
+Three runs on idle cores, before the change for single joints:
+
+| Step or tick | 0.3.0 | Version 4 | Gain | Target |
+|---|---|---|---|---|
+| `field` | 2.25 ms | 0.66 ms | 3.4x | 5.2x |
+| `scrum` | 3.34 ms | 3.55 ms | 0.94x | 1.5x |
+| `pile` | 2.56 ms | 2.48 ms | 1.03x | 1.4x |
+| `classroom` | 60 us | 20 us | 3.0x | 3.4x |
+| `replica --bodies 400 --rovers 28` | 196 us | 80 us | 2.5x | 3.5x |
+| `replica --replicas 4` | 27 us | 10 us | 2.7x | 3x |
+
+## Not built
+
+- **Keeping a mechanism's factors between substeps.** The motion solve repeats the matrix of the preceding velocity solve, so 5 of 8 factorizations
+  would remain. By instruction count that is 12% of `chains`.
+- **SIMD across mechanisms, and threads for one arena.** The rows need 128-bit products, and mechanisms share joint batches.
+- **Fewer iterations for a heap whose residual is small.** Contact iterations are 60% of `scrum`.
+
 ## Rejected
 
-- **L and U factored together along the elimination tree, with 128-bit sums and reuse of unchanged leading rows** (commit FACTOR_COMMIT).
+- **L and U factored together along the elimination tree, with 128-bit sums and reuse of unchanged leading rows** (commit 67f2af80).
   It halved the mispredictions of `chains` but saved only 7% of its instructions and 5% of its time: a row has 2.5 elements, so loop overhead
   dominates, not arithmetic. Its different rounding also moved two chaotic tests past their limits.
