@@ -37,6 +37,13 @@ class PlantedBug:
 
 PLANTED_BUGS = [
     PlantedBug(
+        "evict_without_read_back",
+        ("saved",),
+        "src/roles/sequencer/storage/pack_store.cpp",
+        "read_with_digest({key, 0, size}, false, verify);",
+        "verify(Bytes(size, 0), digest);",
+    ),
+    PlantedBug(
         "release_before_fence",
         ("listing", "quota", "duplicate"),
         "src/cluster/directory/directory_client.cpp",

@@ -49,12 +49,13 @@ class SimulatedBucket::Client final : public ObjectStore {
 
  private:
   template <typename Value, typename Operation>
-  void send_request(std::function<void(Result<Value>)> callback, Operation execute) {
+  void send_request(std::function<void(Result<Value>)> callback, const Operation& execute) {
     constexpr Duration kTimeout = 4s;
     ++bucket_.request_count;
     Simulation& simulation = bucket_.simulation_;
     const auto respond = [&simulation, environment = std::weak_ptr(environment_),
-                          callback = std::move(callback)](Duration delay, Result<Value> result) {
+                          callback = std::move(callback)](Duration delay,
+                                                          const Result<Value>& result) {
       simulation.schedule(delay, [=] {
         if (const auto pointer = environment.lock()) {
           (*pointer)->post([=] { callback(result); });
