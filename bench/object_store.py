@@ -8,9 +8,9 @@ import contextlib
 import json
 import multiprocessing
 import os
-import random
 import secrets
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -33,7 +33,7 @@ ROLES = {
 SEQUENCER_IDS = 1, 2, 3
 GATEWAY_ADDRESS = "127.0.41.31:7001"
 CLIENT_COUNT = 48
-JOIN_COUNT = 200
+HIBERNATION_DELAY_MAX_S = 10
 STORE_LATENCY_S = 0.05
 
 
@@ -142,32 +142,26 @@ def measure_recovery(cluster: Cluster, erases_disk: bool) -> float:
     return measure_call_s(cluster.start_nodes, 3)
 
 
-def measure_wakes(cluster: Cluster, store: StoreServer, arena_ids: list[int]) -> None:
-    """Times a command until its result, which needs the loaded arena's replicas."""
-    token = cluster.create_token("teacher")
-
-    def run_action(arena_id: int, action: str) -> None:
-        path = f"/v1/arenas/{arena_id}/actions"
-        Client(GATEWAY_ADDRESS, token).send_request("POST", path, {"action": action})
-
-    sample = random.sample(arena_ids, JOIN_COUNT)
-    for arena_id in sample:
-        run_action(arena_id, "pause")
-    cluster.wait_for_eviction()
-    cluster.kill_nodes(*SEQUENCER_IDS)
-    cluster.start_nodes(*SEQUENCER_IDS)
-    store.latency_s = STORE_LATENCY_S
-    times_ms = sorted(measure_call_ms(run_action, arena_id, "resume") for arena_id in sample)
-    store.latency_s = 0
-    print_result("wake_ms", {"p50": times_ms[JOIN_COUNT // 2], "p99": times_ms[-3]})
+def measure_joins(options: argparse.Namespace, directory: Path, store: StoreServer) -> None:
+    """Times `arena resume`, which joins, waits for a view, and then for its command's result."""
+    with Cluster(options.executable, directory / "first", store.format_configuration()) as cluster:
+        arena_ids = list(map(str, create_arenas(cluster, options.arenas, options.bodies)))
+        for arena_id in arena_ids:
+            cluster.run_command("arena", "pause", arena_id)
+        # An awake arena has local blobs only after their recall.
+        time.sleep(HIBERNATION_DELAY_MAX_S)
+        cluster.wait_for_eviction()
+        cluster.kill_nodes(*SEQUENCER_IDS)
+        cluster.start_nodes(*SEQUENCER_IDS)
+        store.latency_s = STORE_LATENCY_S
+        times_ms = [measure_call_ms(cluster.run_command, "arena", "resume", id) for id in arena_ids]
+    percentiles = statistics.quantiles(times_ms, n=100, method="inclusive")
+    print_result("join_ms", {"p50": percentiles[49], "p99": percentiles[98], "max": max(times_ms)})
 
 
 def measure_history(options: argparse.Namespace, directory: Path, store: StoreServer) -> None:
     backup = str(directory / "backup")
-    table = store.format_configuration()
     direct_table = store.format_configuration(f"http://{store.minio_address}")
-    with Cluster(options.executable, directory / "wakes", table) as cluster:
-        measure_wakes(cluster, store, create_arenas(cluster, JOIN_COUNT, 300))
     with Cluster(options.executable, directory / "first", direct_table) as cluster:
         total_count = 0
         for count in options.arenas // 10, options.arenas - options.arenas // 10:
@@ -215,9 +209,11 @@ def measure_classes(options: argparse.Namespace, directory: Path, store: StoreSe
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    measurements = {"history": measure_history, "joins": measure_joins, "classes": measure_classes}
+    parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--arenas", type=int, default=200_000)
     parser.add_argument("--bodies", type=int, default=10)
-    parser.add_argument("--workload", help="measure this workload's latency instead")
+    parser.add_argument("--workload", default="bench/workloads/class_period.json")
     parser.add_argument("--work-directory", default="/var/tmp")
     parser.add_argument("--store-directory", default="/dev/shm")
     parser.add_argument("--executable", default="build/release/bin/tickarena")
@@ -228,7 +224,7 @@ def main() -> None:
             for parent in (options.work_directory, options.store_directory)
         )
         store = stack.enter_context(StoreServer(store_directory))
-        (measure_classes if options.workload else measure_history)(options, directory, store)
+        measurements[options.measurement](options, directory, store)
 
 
 if __name__ == "__main__":
