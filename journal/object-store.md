@@ -25,3 +25,24 @@ stored blob, and members may compress one blob differently. Only blobs in the st
 
 The audit of an archived arena expected its stored blobs on the disk, so the member never became ready. Two of the first 55 or so simulated runs
 with a store found it, and no scenario test had.
+
+With 48 threads for every backup and restore, their clients' setup added about 2.5 s of CPU time. The count now follows the number of arenas.
+
+## Measurements
+
+`bench/object_store.py`, with MinIO, on 3 cores of a machine with a load average above 100. One run each, with arenas of 10 bodies, all evicted:
+
+| Measure | 2,000 arenas | 20,000 arenas |
+|---|---|---|
+| A sequencer's directory: no blob, only snapshots and the WAL, which stops growing at 256 MiB | 33 MiB | 109 MiB |
+| Restart until redundant, three times | 1.7-2.0 s | 2.1-2.4 s |
+| Replacement until redundant, three times | 1.8-4.4 s | 1.8-2.2 s |
+| Backup through the store; restore without one | | 40 s; 24 s |
+
+Joining an evicted arena of 300 bodies at a store latency of 50 ms, until the first command's result, took 323 ms at the median and
+372 ms at p99 (200 arenas, in turn, including the start of the command line).
+
+Without a store, 5,000 arenas, three alternating runs: a backup took 9.1-14.3 s before and 8.4-11.4 s with more threads, which is no
+clear gain; it makes five syncs per arena. A restore with four queues per partition took 6.2-8.8 s instead of 8.2-16.3 s.
+
+Not measured: 200,000 arenas, and the students' latency during uploads (`bench/object_store.py classes`).

@@ -1,5 +1,6 @@
 #include "history/backup/backup_client.hpp"
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <thread>
@@ -9,7 +10,10 @@ namespace {
 
 constexpr Duration kRetryDelay = 500ms;
 /// Each thread mostly waits for a commit, a sync or the object store.
+constexpr size_t kThreadCountMin = 8;
 constexpr size_t kThreadCountMax = 48;
+/// Creating a thread's client takes about 60 ms of CPU time, which a small backup would not regain.
+constexpr size_t kArenasPerThread = 128;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kNoQuorum || code == ErrorCode::kUnavailable ||
@@ -90,7 +94,10 @@ std::string make_data_target(ArenaId arena_id, const std::string& name, uint64_t
 }
 
 Result<void> run_in_parallel(const ApiEndpoint& endpoint, size_t item_count,
-                             const std::function<Result<void>(ApiClient&, size_t)>& run_item) {
+                             const std::function<Result<void>(ApiClient&, size_t)>& run_item,
+                             size_t arenas_per_item) {
+  const size_t thread_count =
+      std::clamp(item_count * arenas_per_item / kArenasPerThread, kThreadCountMin, kThreadCountMax);
   std::atomic<size_t> next_index = 0;
   std::mutex mutex;
   Result<void> first_failure;
@@ -101,7 +108,7 @@ Result<void> run_in_parallel(const ApiEndpoint& endpoint, size_t item_count,
     return {};
   };
   std::vector<std::jthread> threads;
-  while (threads.size() < std::min(item_count, kThreadCountMax)) {
+  while (threads.size() < std::min(item_count, thread_count)) {
     threads.emplace_back([&] {
       if (const Result<void> result = ApiClient::create(endpoint).and_then(run_items); !result) {
         next_index = item_count;

@@ -45,8 +45,9 @@ Result<RevocationTimes> list_revocations(ApiClient& client);
                                            const pb::LineagePosition& position);
 
 /// Calls `run_item` for each index below `item_count`, on several threads with a client each.
-/// Starts no further item after the first error, and returns that.
+/// Starts no further item after the first error, and returns that. An item has `arenas_per_item`.
 Result<void> run_in_parallel(const ApiEndpoint& endpoint, size_t item_count,
-                             const std::function<Result<void>(ApiClient&, size_t)>& run_item);
+                             const std::function<Result<void>(ApiClient&, size_t)>& run_item,
+                             size_t arenas_per_item = 1);
 
 }  // namespace tickarena

@@ -492,13 +492,15 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
 
   const std::vector<Entries> queues = assign_entries(*entries, *partition_count);
   TICKARENA_RETURN_IF_ERROR(run_in_parallel(
-      client.get_endpoint(), queues.size(), [&](ApiClient& worker, size_t index) -> Result<void> {
+      client.get_endpoint(), queues.size(),
+      [&](ApiClient& worker, size_t index) -> Result<void> {
         for (const std::string& entry : queues[index]) {
           TICKARENA_RETURN_IF_ERROR(restore.restore_entry(
               worker, entry, {static_cast<uint32_t>(index % *partition_count + 1)}));
         }
         return {};
-      }));
+      },
+      entries->size() / queues.size()));
   return restore.take_result();
 }
 
