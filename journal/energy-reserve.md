@@ -59,3 +59,5 @@ One of those runs regained 2.3%. A body that had never had a contact made its wh
 A reserve now becomes active when its own body has no deep overlap or open joint.
 
 No seed has had an obstacle in its start poses. With a revert forced in every seventh step, 15 of 2,400 had one, and no center entered a body.
+
+With all remedies, 10,000 fresh seeds of 300 steps had one stalled step, no center entry, and gains of at most 1.6%.

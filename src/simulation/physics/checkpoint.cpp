@@ -12,8 +12,9 @@
 namespace tickarena::physics {
 namespace {
 
-/// A moving body's box ends within this many cells (40 m) of its position.
-constexpr int32_t kBoxReachMax = 40 * 64;
+/// A moving body's box ends within this many cells (48 m) of its position: 14.2 m for its outline,
+/// 25.5 m that MotionClamp adds for a large turn, and its travel within the step.
+constexpr int32_t kBoxReachMax = 48 * 64;
 /// Each coordinate of a pair's bodies differs by at most this much.
 constexpr Fixed kPairOffsetMax = to_fixed(450);
 /// Membership of State::unpaired_bodies, State::soft_bodies and State::uncorrected_bodies.

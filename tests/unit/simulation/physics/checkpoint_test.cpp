@@ -193,5 +193,25 @@ TEST(StateHash, CoversEverySavedField) {
   EXPECT_GT(accepted_count, checkpoint.size() / 2);
 }
 
+TEST(Checkpoint, AcceptsTheBoxOfTheLargestBodyAfterALargeTurn) {
+  Engine engine(Settings{});
+  ASSERT_TRUE(engine.create_body({.shape = make_box(kMovingHalfExtentMax, kMovingHalfExtentMax)}));
+  const auto encode_box = [](int16_t minimum, int16_t maximum) {
+    Bytes bytes;
+    ByteWriter writer(bytes);
+    for (const int16_t cell : {minimum, minimum, maximum, maximum}) {
+      writer.write(cell);
+    }
+    return bytes;
+  };
+  Bytes checkpoint;
+  engine.save(checkpoint);
+  // A cell is 1/64 m wide.
+  const size_t offset = checkpoint.find(encode_box(-642, 641));
+  ASSERT_NE(offset, Bytes::npos);
+  EXPECT_TRUE(Engine::load(checkpoint.replace(offset, 8, encode_box(-44 * 64, 44 * 64))));
+  EXPECT_FALSE(Engine::load(checkpoint.replace(offset, 8, encode_box(-50 * 64, 50 * 64))));
+}
+
 }  // namespace
 }  // namespace tickarena::physics
