@@ -210,3 +210,20 @@ SDKs replayed to the command line's hash. A fall with 113 paused ticks gave g = 
 | Spin | `markers` replaces `three`; two bounds moved to `--full` | `markers` has the same bounds and more transitions. The moved ones shrink the voter set, which the log no longer does |
 | `tests/dst` | Exceptions for abandoned ticks and suspension; a new budget | The exceptions need a forced recovery, a suspension or a failed run. The budget follows the replication factor and `/readyz` |
 | `tests/dst`, `LinkCut.*`, `CommandSessionTest`, HAProxy | Commands use routers | As strict for routers. Of the cluster-wide fault tests, only this check still sends commands through gateways, and it has no 0.5 s bound |
+
+## Evictions, admission, programs, scores and the object store
+
+The variants `overload` and `store`, and the checks of programs and scores, were written from the manual. Their author wrote the matches, so the check of scores is not independent.
+No run found a violation in the product. Each ran once, on three cores of a machine with a load average of up to 190.
+
+| Commit | Variants that passed |
+|---|---|
+| Between 69558649 and 15743e7f | `power` and `five`; `overload` and `maintenance`, apart from the two faults of the check below |
+| 5fa572d2 | `store`, with 15 interrupted uploads; `three`, `forced` and `restore` at once, with seed 2 |
+| 6a4e6481 | `overload`, with seed 2, beside `maintenance`, which was stopped from outside after 560 s, during its restore |
+| 076385d5 | `maintenance`, with seed 2 |
+
+The first `overload` run evicted a node of each role, and held 12 arenas as `waiting`. The test requires neither, since both depend on the machine's load.
+
+Two faults were the check's own. `decoded_views` decoded each distinct payload once, so two arenas of one scene lost each other's first frames; it now does so per arena.
+`corrupt_snapshot` flipped a bit in the match's trailer, which this client ignores; the match now starts after the classes.
