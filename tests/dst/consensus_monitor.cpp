@@ -8,6 +8,10 @@ void ConsensusMonitor::check_step(Instant now, const std::deque<ArenaRecord>& ar
   for (const SimulatedNode* node : cluster_.select_nodes(NodeRole::kSequencer)) {
     if (node->is_running() && !node->machine->is_paused()) {
       last_running_times_[node->config.node_id] = now;
+    } else if (const auto entry = last_running_times_.find(node->config.node_id);
+               entry != last_running_times_.end()) {
+      // A throttled node pauses within a step.
+      entry->second = std::max(entry->second, node->machine->get_paused_at());
     }
   }
   for (const ArenaRecord& arena : arenas) {

@@ -17,7 +17,7 @@ class ConsensusMonitor {
   ConsensusMonitor(SimulatedCluster& cluster, std::vector<Violation>& violations)
       : cluster_(cluster), violations_(violations) {}
 
-  /// Call it after each step. Sequencers must stop and pause only between steps.
+  /// Call it after each step. Sequencers must stop only between steps.
   void check_step(Instant now, const std::deque<ArenaRecord>& arenas);
 
   /// Returns the last time at which a log that ends at `last_position` held every committed entry

@@ -35,6 +35,9 @@ void SimulatedMachine::cut_power() {
 }
 
 void SimulatedMachine::set_paused(bool is_paused) {
+  if (is_paused && !is_paused_ && is_running()) {
+    paused_at_ = simulation_.get_time();
+  }
   is_paused_ = is_paused;
   if (!is_paused) {
     for (Task& task : std::exchange(deferred_tasks_, {})) {

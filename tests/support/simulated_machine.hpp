@@ -66,6 +66,8 @@ class SimulatedMachine {
 
   [[nodiscard]] bool is_running() const { return !loops_.empty(); }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
+  /// Returns when a running process was last paused.
+  [[nodiscard]] Instant get_paused_at() const { return paused_at_; }
   [[nodiscard]] const std::string& get_host() const { return host_; }
   MemoryFileSystem& get_disk() { return disk_; }
   /// Survives kill_process() but not cut_power(). Replace it only while no process runs.
@@ -101,6 +103,7 @@ class SimulatedMachine {
   Duration heavy_task_delay_{};
   Duration background_task_delay_{};
   Duration log_write_delay_{};
+  Instant paused_at_ = Instant::min();
   bool is_paused_ = false;
   bool is_disk_hung_ = false;
   /// Increases to cancel the scheduled steps of start_throttling().
