@@ -75,6 +75,8 @@ release 0.2.0 that failed its checks and was not merged.
 - [simulator-loss-gap](simulator-loss-gap.md): the tick gap when a simulator dies.
 - [replica-supervision](replica-supervision.md): feeding, fencing and rebuilding replicas.
 - [replica-placement](replica-placement.md): placing and moving replicas, and rolling restarts.
+- [level-control-plane](level-control-plane.md): map deltas and links on demand.
+- [rolling-upgrades](rolling-upgrades.md): link versions, and the cluster version that gates writers.
 - [neighborhoods](neighborhoods.md): keeping a node's writes per tick independent of the cluster's size.
 
 ## Delivery
