@@ -183,10 +183,11 @@ def main() -> None:
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             try:
                 assert process.stdout is not None
-                summary = json.loads(process.stdout.readline())
-                print_result(
-                    "up", ready_s=time.monotonic() - start_time, error=summary.get("error")
-                )
+                line = process.stdout.readline()
+                if not line:
+                    raise SystemExit(f"`tickarena up` ended with exit_code={process.wait()}")
+                summary = json.loads(line)
+                print_result("up", ready_s=time.monotonic() - start_time)
                 cluster = Cluster(options.binary.resolve(), process.pid)
                 cluster.wait_until_redundant("start", start_time)
                 time.sleep(options.settle_s)

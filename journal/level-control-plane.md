@@ -31,12 +31,27 @@ Up to 64 nodes nothing changes, because a full mesh saves a dial on each first u
 | The controller's leader | 2.4 MB/s | 0.36 MB/s |
 | Cores | 1.84 | 1.24 |
 
+On the same cores, with the two fixes of the next section:
+
+| Nodes | Start until `wait` ends | Idle cores | Memory | Most links: router, simulator, sequencer | Most KB/s, likewise |
+|---|---|---|---|---|---|
+| 100, before the fixes | 9 s | 1.2 | 2.0 GiB | 7, 14, 40 | 4, 5, 31 |
+| 200, with the first fix | 24 s | 2.4 | 4.2 GiB | 7, 15, 41 | 5, 5, 40 |
+| 300 | 39 s | 3.7 | 6.4 GiB | 7, 15, 50 | 4, 5, 49 |
+
+The 200 nodes were redundant 2.3 s after a zone's freeze of 3 s, and 2.5 s after a kill of the controller's leader, at 2.2 and 2.8 times the
+idle traffic. Half of the idle cores are the sequencers'.
+
 ## What failed
 
 300 nodes on those five cores did not start within 120 s, and logged 37,000 relayed link ends in 30 s despite a budget of tunnels. On an
 overloaded host a direct handshake takes several scheduling delays and an indirect probe only one, so every dial looked like a cut, and
 tunnel and direct link then replaced each other. Now no tunnel opens once the peer's hello has arrived, and the grace period grows with the
 indirect probe's round trip.
+
+With that fix, 1,000 nodes still saturated 32 cores and did not start within 120 s. There is no profile of that run. By the code, each
+election caused a map, up to ten a second, and a router's work for each was quadratic in the nodes. The second fix spaces maps by 0.5 ms per
+node and makes that work linear. 1,000 nodes were not run again.
 
 ## Not built
 

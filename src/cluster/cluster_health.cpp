@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cluster/key_inventory.hpp"
+#include "cluster/map_delta.hpp"
 
 namespace tickarena {
 namespace {
@@ -59,13 +60,11 @@ const pb::NodeEntry* find_cut_peer(const pb::ClusterMap& map, const pb::NodeEntr
 bool is_ready_for_handover(const pb::ClusterMap& map, const pb::NodeEntry& target,
                            NodeId source_id) {
   const pb::NodeRole role = target.description().role();
+  const pb::NodeEntry* source = find_map_entry(map.nodes(), source_id.value);
   return (role != pb::NODE_ROLE_ROUTER && role != pb::NODE_ROLE_GATEWAY) ||
          target.load().problem().empty() ||
          target.load().problem().ends_with(kExpiredCertificateSuffix) ||
-         std::ranges::any_of(map.nodes(), [&](const pb::NodeEntry& node) {
-           return node.description().node_id() == source_id.value &&
-                  node.load().problem() == target.load().problem();
-         });
+         (source != nullptr && source->load().problem() == target.load().problem());
 }
 
 size_t count_nodes_in_service(const pb::ClusterMap& map, pb::NodeRole role, NodeId excluded_id) {

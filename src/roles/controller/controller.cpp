@@ -20,19 +20,15 @@ constexpr Duration kUpdateInterval = 500ms;
 constexpr Duration kSparseUpdateInterval = 1s;
 /// Changes within this time share one map.
 constexpr Duration kUpdateDelay = 10ms;
-/// The delay grows in proportion to the nodes above this count, each of which processes each map.
-constexpr int64_t kFullRateNodeCount = 100;
+/// Every node reads all entries of each sparse map. Overload causes changes, so their maps must not
+/// add to it: with 1,000 nodes they are at least 0.5 s apart.
+constexpr Duration kSparseUpdateGapPerNode = 500us;
 /// A further request of an operator fails with kOverloaded.
 constexpr size_t kQueuedRequestCountMax = 256;
 /// A node whose link is open but which has not reported for this long counts as down.
 constexpr Duration kReportTimeout = 1500ms;
 /// A node that is down for this long and holds no partition leaves the map.
 constexpr Duration kRemovalDelay = 1h;
-
-Duration scale_with_cluster(Duration duration, size_t node_count) {
-  return duration * std::max(static_cast<int64_t>(node_count), kFullRateNodeCount) /
-         kFullRateNodeCount;
-}
 
 tl::unexpected<Error> make_no_leader_error() {
   return make_error(ErrorCode::kNoQuorum, "the controller is changing its leader");
@@ -371,7 +367,7 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
 void Controller::schedule_update() {
   leadership_->next_update_time =
       std::min(leadership_->next_update_time,
-               environment_.get_time() + scale_with_cluster(kUpdateDelay, nodes_.size()));
+               std::max(environment_.get_time() + kUpdateDelay, leadership_->earliest_update_time));
 }
 
 Instant Controller::poll() {
@@ -408,6 +404,10 @@ Instant Controller::poll() {
       return leadership_->next_update_time;
     }
     ++leadership_->map_sequence;
+    if (is_sparse()) {
+      leadership_->earliest_update_time =
+          now + std::min(kSparseUpdateInterval, kSparseUpdateGapPerNode * std::ssize(nodes_));
+    }
     cluster_.publish_map(make_map());
     for (auto& queries = leadership_->report_queries; has_complete_reports(); queries.pop_front()) {
       answer_partition_query(queries.front().gateway_id, queries.front().query);

@@ -94,6 +94,7 @@ class Controller final : private StateMachineProvider,
     /// Part of the last proposal. It is answered after the next map that shows its effect.
     std::optional<QueuedRequest> proposed_request;
     Instant next_update_time{};
+    Instant earliest_update_time{};
     Instant next_rebalance_time{};
   };
 

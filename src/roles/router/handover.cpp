@@ -57,13 +57,15 @@ std::string find_drained_router_url(const pb::ClusterMap& map, NodeId own_id) {
 
 HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id,
                                 const std::vector<NodeId>& peer_ids, bool is_draining) {
+  std::vector<NodeId> sorted_ids = peer_ids;
+  std::ranges::sort(sorted_ids);
   std::vector<const pb::NodeEntry*> routers;
   double total_viewer_count = 0;
   double total_limit = 0;
   for (const pb::NodeEntry& node : map.nodes()) {
     if (const NodeId node_id{node.description().node_id()};
-        node_id == own_id ||
-        (std::ranges::count(peer_ids, node_id) > 0 && is_ready_for_handover(map, node, own_id))) {
+        node_id == own_id || (std::ranges::binary_search(sorted_ids, node_id) &&
+                              is_ready_for_handover(map, node, own_id))) {
       routers.push_back(&node);
       total_viewer_count += node.load().viewer_count();
       total_limit += get_viewer_limit(node.load());

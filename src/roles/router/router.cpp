@@ -281,7 +281,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     }
   }
 
-  void on_peer_connected(NodeId /*node_id*/) override { update_router_ids(); }
+  void on_peer_connected(NodeId node_id) override { handle_link_change(node_id); }
 
   void on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) override {
     if (const pb::NodeEntry* node = context_.cluster.find_node(node_id);
@@ -292,7 +292,14 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       feed->get_subscriptions().record_disconnection(node_id);
       feed->remove_router(node_id);
     }
-    update_router_ids();
+    handle_link_change(node_id);
+  }
+
+  void handle_link_change(NodeId node_id) {
+    if (const pb::NodeEntry* node = context_.cluster.find_node(node_id);
+        node != nullptr && node->description().role() == pb::NODE_ROLE_ROUTER) {
+      update_router_ids();
+    }
   }
 
   void update_router_ids() {
