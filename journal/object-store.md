@@ -45,4 +45,8 @@ Joining an evicted arena of 300 bodies at a store latency of 50 ms, until the fi
 Without a store, 5,000 arenas, three alternating runs: a backup took 9.1-14.3 s before and 8.4-11.4 s with more threads, which is no
 clear gain; it makes five syncs per arena. A restore with four queues per partition took 6.2-8.8 s instead of 8.2-16.3 s.
 
-Not measured: 200,000 arenas, and the students' latency during uploads (`bench/object_store.py classes`).
+Six classes beside 2,500 archived arenas (`bench/object_store.py classes`, one run each) had a student p99 of 19.3 ms without a store, 19.9 ms
+while it was down, and 75.5 ms while all of those arenas were uploaded. MinIO and its proxy shared the cluster's 3 cores, so the cause of the last
+figure is open: their CPU time, or the syncs of the deletions and the two entries per upload. Uploads have no rate limit yet.
+
+Not measured: 200,000 arenas, and `class_period`.
