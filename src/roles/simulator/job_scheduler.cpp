@@ -14,7 +14,7 @@ constexpr Duration kHeavyJobCost = 400us;
 /// A batch costs a thread wake-up and a completion, so it should be much longer than those; its
 /// first frame waits for its last, so it should be much shorter than a tick. Its size grows with
 /// the number of replicas that became runnable together.
-constexpr Duration kBatchCostMin = 900us;
+constexpr Duration kBatchCostMin = 400us;
 constexpr Duration kBatchCostMax = 900us;
 constexpr Duration kBatchCostPerReplica = 5us;
 /// Further completed batches are freed.
@@ -44,15 +44,7 @@ void JobScheduler::dispatch_jobs() {
   }
   runnable_replicas_.clear();
   if (batch_) {
-    const std::shared_ptr<TickTask> batch = std::exchange(batch_, nullptr);
-    batch_cost_ = {};
-    batch->run(environment_);
-    finish_task(*batch, environment_.get_time());
-    batch->clear();
-    spare_batches_.push_back(batch);
-    if (!runnable_replicas_.empty()) {
-      environment_.post([] {});
-    }
+    submit_batch();
   }
 }
 
