@@ -51,7 +51,7 @@ void EntryPrefetcher::prefetch_arenas() {
   }
   for (const Sender& sender : senders_) {
     prefetch_object(&sender.arena->tail().encoded_ticks());
-    prefetch_line(sender.arena->participants().data());
+    prefetch_line(static_cast<const void*>(sender.arena->participants().data()));
   }
   for (const Sender& sender : senders_) {
     const pb::HistoryChunk& tail = sender.arena->tail();
