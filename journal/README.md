@@ -49,6 +49,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [command-outcomes](command-outcomes.md): epochs, the outcome table and the rate limit.
 - [trimmed-outcomes](trimmed-outcomes.md): the outcome of a command in trimmed history.
 - [command-batching](command-batching.md): holding commands at the gateway; removed, then kept.
+- [small-arenas](small-arenas.md): the cost of a small arena and of a log entry, shared phases, and stepping on the event loop.
 - [sequencer-cost](sequencer-cost.md): the sequencer's cost at 2,000 arenas.
 - [command-expiry](command-expiry.md): refusing a command that the network has delayed, without a wall clock.
 - [sequencer-admission](sequencer-admission.md): refusing arenas on a saturated sequencer.

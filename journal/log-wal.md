@@ -48,6 +48,8 @@ later, waited for that sync and then needed their own.
 
 ## Delaying the leader's write
 
+Removed later; see [small-arenas](small-arenas.md).
+
 A leader's own sync is needed only when a follower's acknowledgement arrives, so it has a round trip
 of slack. If it waits briefly, the other leaders' entries join its batch. Three alternating 10 s
 runs of the same load, tick deadline to commit, in ms:
