@@ -193,7 +193,8 @@ def main() -> None:
                 time.sleep(options.settle_s)
                 cluster.measure_idle_cost()
                 if options.classes:
-                    url, token = summary["url"], summary["admin_token"]
+                    url = summary["url"]
+                    token = cluster.run_command("token", "--role=admin", "--subject=bench")["token"]
                     cluster.run_classes(options.classes, pathlib.Path(directory), url, token)
                 for fault in options.faults:
                     cluster.run_fault(fault)
