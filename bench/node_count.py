@@ -164,7 +164,8 @@ class Cluster:
         workload_file = directory / "workload.json"
         workload_file.write_text(json.dumps(workload))
         command = [f"{self.binary}-bench", "run", str(workload_file), "--url", url]
-        subprocess.run([*command, "--token", token], cwd=directory, check=False)
+        command += ["--token", token, f"--report={directory}/report.json"]
+        subprocess.run(command, cwd=directory, check=False)
 
 
 def main() -> None:

@@ -76,7 +76,7 @@ void MapEncoder::update_versions(const google::protobuf::RepeatedPtrField<Entry>
                             load_level, &version});
     }
   }
-  std::ranges::stable_sort(candidates, std::greater{}, &Candidate::priority);
+  std::ranges::sort(candidates, std::greater{}, &Candidate::priority);
   candidates.resize(std::min(candidates.size(), kRefreshedEntryCount));
   for (const Candidate& candidate : candidates) {
     candidate.version->sequence = map_.sequence();

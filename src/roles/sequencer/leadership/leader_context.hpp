@@ -82,7 +82,8 @@ struct LeaderContext {
   }
 
   void set_entry_header(pb::SequencerEntry& entry) const {
-    entry.set_format_version(kPartitionFormatVersion);
+    entry.set_format_version(std::max(node.cluster.get_formats().partition_format,
+                                      state.get_table().get_format_version()));
     if (state.get_table().get_log_generation().value < raft::get_generation(term)) {
       entry.set_log_generation(raft::get_generation(term));
     }
