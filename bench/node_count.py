@@ -160,7 +160,8 @@ class Cluster:
 
     def run_classes(self, count: int, directory: pathlib.Path, url: str, token: str) -> None:
         groups = [{**CLASS, "count": count}]
-        workload = {"name": "classes", "duration_s": 14, "warmup_s": 4, "arena_groups": groups}
+        workload = {"name": "classes", "seed": 1, "duration_s": 14, "warmup_s": 4}
+        workload["arena_groups"] = groups
         workload_file = directory / "workload.json"
         workload_file.write_text(json.dumps(workload))
         command = [f"{self.binary}-bench", "run", str(workload_file), "--url", url]
