@@ -98,7 +98,13 @@ class ObjectStoreTest(BackupClusterTest):
         await self.connect_student(link)
 
     async def test_backup_fails_while_the_store_is_down(self):
-        await self.create_arenas(1)
+        (arena_id,) = await self.create_arenas(1)
+
+        async def has_object():
+            return bool(self.store.list_keys(arena_id))
+
+        # The disks also have no blob before the arena's first one is written.
+        await wait_until(has_object)
         await self.wait_for_eviction()
         await self.empty_caches()
         self.store.fault = "down"
