@@ -159,7 +159,7 @@ class Cluster:
         self.wait_until_redundant(name, time.monotonic())
 
     def run_classes(self, count: int, directory: pathlib.Path, url: str, token: str) -> None:
-        groups = [{**CLASS, "count": count}]
+        groups: list[dict[str, object]] = [{**CLASS, "count": count}]
         workload = {"name": "classes", "seed": 1, "duration_s": 14, "warmup_s": 4}
         workload["arena_groups"] = groups
         workload_file = directory / "workload.json"
