@@ -13,9 +13,22 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 OWNER_COUNT = 32
+
+
+class ProcessUsage(NamedTuple):
+    cpu_s: float
+    memory_mib: int
+
+
+def read_process_usage(process_id: int) -> ProcessUsage:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
+    return ProcessUsage(
+        (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
+        round(int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 2**20),
+    )
 
 
 class Cluster:
@@ -57,21 +70,14 @@ class Cluster:
     def measure_sequencers(self) -> dict[str, float]:
         """Returns the largest resident memory and the mean CPU use of a sequencer."""
 
-        def read_fields(process_id: int) -> list[str]:
-            return Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
-
         def get_cpu_s() -> float:
-            return statistics.mean(
-                (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-                for fields in map(read_fields, process_ids)
-            )
+            return statistics.mean(read_process_usage(id).cpu_s for id in process_ids)
 
         process_ids = self.get_sequencer_ids()
         start_cpu_s = get_cpu_s()
         time.sleep(5)
-        page_count = max(int(read_fields(process_id)[21]) for process_id in process_ids)
         return {
-            "memory_mib": round(page_count * os.sysconf("SC_PAGE_SIZE") / 2**20),
+            "memory_mib": max(read_process_usage(id).memory_mib for id in process_ids),
             "cores": round((get_cpu_s() - start_cpu_s) / 5, 3),
         }
 
@@ -84,7 +90,7 @@ class Client:
     def send_request(self, method: str, path: str, body: Any = None) -> Any:
         self.connection.request(method, path, body and json.dumps(body), self.headers)
         response = self.connection.getresponse()
-        result = json.load(response)
+        result = json.loads(response.read() or "null")
         if response.status >= 300:
             raise RuntimeError(f"{method} {path}: {result}")
         return result

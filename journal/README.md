@@ -68,6 +68,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [joint-projection](joint-projection.md): closing overloaded joints in the step in which they open.
 - [frozen-engines](frozen-engines.md): a replay-only copy of engine versions 1 to 3, and runs that exhaust each budget.
 - [matches](matches.md): rules as hashed world state, their frames, their cost, and tests that need no idle machine.
+- [motors-and-waiting-players](motors-and-waiting-players.md): a view extension for motors, and late joiners at the edge of the scene.
 - [world-version-4](world-version-4.md): the drag command, the scene's body ids and lasting starts.
 - [frame-codec](frame-codec.md): predicted, range-coded frames.
 - [rover-sensors](rover-sensors.md): exact sensor readings beside the frames.
@@ -77,13 +78,16 @@ release 0.2.0 that failed its checks and was not merged.
 - [replica-supervision](replica-supervision.md): feeding, fencing and rebuilding replicas.
 - [replica-placement](replica-placement.md): placing and moving replicas, and rolling restarts.
 - [level-control-plane](level-control-plane.md): map deltas and links on demand.
+- [controller-replacement](controller-replacement.md): a committed list of the controller's hosts.
 - [rolling-upgrades](rolling-upgrades.md): link versions, and the cluster version that gates writers.
+- [growth](growth.md): spreading existing arenas over added sequencers, without moving single arenas.
 - [neighborhoods](neighborhoods.md): keeping a node's writes per tick independent of the cluster's size.
 
 ## Delivery
 
 - [router-design](router-design.md): write queues, gaps and the second tier.
 - [router-data-path](router-data-path.md): what a write, a command and a frame cost a router, and what reduced it.
+- [spectator-pacing](spectator-pacing.md): writing to spectators after a frame, and a router's profile beside its roofline.
 - [fan-out](fan-out.md): batching and pacing under load.
 - [shared-connection](shared-connection.md): commands on the router's connection, and pacing by the latency target.
 - [fan-out-peers](fan-out-peers.md): fan-out against uWebSockets, NATS and `ws`.
@@ -127,7 +131,9 @@ release 0.2.0 that failed its checks and was not merged.
 - [faults-on-separate-machines](faults-on-separate-machines.md): power loss and partitions on real hosts.
 - [full-scale](full-scale.md): the full load on 114 hosts, and what limits its latency.
 - [independent-check](independent-check.md): a client and checkers written from the docs alone.
+- [release-upgrades](release-upgrades.md): clusters and SDKs of 0.1.0 to 0.3.0, upgraded by the manual's steps.
 - [release-review](release-review.md): defects found by reading, and assumptions about libraries and the kernel.
 - [second-release-review](second-release-review.md): joined imports, a blocked backup, and what else was read.
 - [fuzzing](fuzzing.md): fuzzing, ThreadSanitizer and RFC 6455 conformance.
 - [release-timing](release-timing.md): new workloads, each feature through each interface, and the main job under TLS.
+- [shorter-manual](shorter-manual.md): what left the manual to keep it within its limit, with the figures of earlier releases.

@@ -36,12 +36,90 @@ Three runs on idle cores, before the change for single joints:
 | `replica --bodies 400 --rovers 28` | 196 us | 80 us | 2.5x | 3.5x |
 | `replica --replicas 4` | 27 us | 10 us | 2.7x | 3x |
 
+## Cold ticks, factors and heaps
+
+`school_day` was still bound by its simulators. I replayed a quarter of its arenas (500, with 24 awake bodies on average), a third of the classrooms
+of `class_period`, and 400 arenas of `full_arenas`, from checkpoints and in batches of 12. Two builds shared one core of a loaded Zen 4 EPYC.
+Copies of one build agreed within 1%. All frames stayed identical.
+
+| Change | Its own gain |
+|---|---|
+| Prefetching for the L2 cache instead of the L1 | `school_day` 1.22-1.23x; classrooms 1.09-1.12x |
+| `DirectSolver` keeps the columns of up to 64 rows in one word, and shifts 128-bit products without SHRD | `chains` 1.14x; classrooms 1.02x; `school_day` none. One run |
+| Contact batches are loaded by rows; no bit set is copied or zeroed per step | `school_day` 1.01x, which is the noise. One run |
+| The contacts' vector width follows a third of their count | Both 1.02x. One run. 6% more instructions for `two_rovers` |
+| The incremental model hash starts at 12 moving bodies and ends above 24; it had been rebuilt at each crossing of 16 | `school_day` 1.02x against 8 and 16. One run |
+| A mechanism keeps its factors while its matrix is unchanged, and its joints' curvatures. The budget is charged as before | `chains` 1.11x; 250 chains 1.03x. One run |
+| Half the stiffness budget on a damped floor; the only change of results | `scrum` 1.43-1.48x, including about 3% from the rows above. Mean overlap 3.8 mm instead of 2.0 |
+| Box queries no longer allocate the thread's workspace of over 5 MB, which a thread that only loads does not need | With the smaller initial factors, three simulators of two cores: 224-232 MiB instead of 265 |
+
+A quarter of the stiffness budget gave 1.68x and 7.2 mm, and three eighths 1.48x and 5.0 mm; the limit is 5 mm.
+
+| All changes, three runs | Gain |
+|---|---|
+| Ticks of `school_day`; of the classrooms; of `full_arenas` | 1.29-1.31x; 1.13-1.17x; 1.34-1.37x |
+| `field`; `pile`; `classroom`; `workshop` | 1.04x; 1.00-1.02x; 1.07-1.09x; 1.06-1.09x |
+| `chains`; `many_chains` | 1.17-1.23x; 1.15-1.17x |
+| `replica --bodies 400 --rovers 28`; `replica --replicas 4` | 1.01-1.05x; 1.04-1.06x |
+
+The profile had shown misses on lines that had been prefetched a whole tick earlier. Replacing the prefetches by loads gained 8%, so the processor
+seems to drop L1 prefetches in a burst of hundreds; the machine has no counters to confirm that. Running each arena's ticks consecutively, with warm
+caches and predictors, would have gained a further 1.4x, which bounds any better prefetching. The rest is flat: no function has over 12% of a tick's 88,000 instructions.
+
+These gained under 2%: `-march=x86-64-v3`, link-time optimization, clang, the widest vectors for all but one lane, narrower vectors for joints,
+repeating a prefetch stage, and moving the frame model into the L1 cache just before encoding.
+On this processor AVX2 was 1 to 4% faster than AVX-512 for cold ticks, before the change of the contacts' width.
+
+`workshop` costs 2.8 to 3.3 times `classroom`. A third of the difference is the joint kernels, which rebuild their rows five times per step
+in batches of three or four joints, and a quarter is the exact solver.
+
+## A second pass with identical results
+
+The same method and processor, with all its hardware threads busy. Differences of 1% are near the noise.
+
+| Change | Its own gain |
+|---|---|
+| `DirectRow::responses` are stored shifted, so that a product's high word is the change of a velocity | `chains` 1.02x; classrooms none. One run |
+| Joints export their rows directly into one scratch array for all mechanisms | `chains` about 1.01x, inferred from the total |
+| A batch of motors without limits skips its two limit rows | `workshop` 1.01-1.02x |
+| `build_groups` visits only the colors that have contacts | `school_day` 1.01x; classrooms none |
+| An unsigned division converts a force to a velocity change | `school_day` 1.01x; classrooms under 1.005x |
+| Sums in registers in the energy guard and the list of awake bodies; one branch less in the seam filter; the clamp's test inlined | Together, `field` 1.01x and `pile` 1.005x. One run |
+
+| All changes, three runs | Gain |
+|---|---|
+| Ticks of `school_day`; of the classrooms | 1.01-1.02x; 1.01-1.02x |
+| `chains`; `workshop`; `field` | 1.02-1.04x; 1.02x; 1.01-1.02x |
+| `classroom`; `scrum`; `pile` | 1.00-1.01x; 0.99-1.01x; 0.99-1.02x |
+
+| Failed attempt | Result |
+|---|---|
+| Profile-guided optimization of everything but the kernels, trained on the measured scenes | `chains` 1.035x; classrooms, `school_day` and `workshop` 0.99-1.00x. That bounds what inlining limits could gain; the libraries already use `-O3` |
+| `-fno-tree-slp-vectorize -mtune=znver3` | 0.99-1.01x on six cases |
+| Rem's union-find, with one branch per contact | `find_islands` 8% slower on `pile` |
+| Probing four slots of the pair keys without a branch | `find_pairs` 50% slower on `pile` |
+| Computing a batch's addresses before its stores | Within 1%. I had guessed that the host disables speculative store bypass; a microbenchmark refuted that |
+| Avoiding a failed store forwarding of a mechanism's displacement | None |
+
+A classroom's tick has about 550,000 instructions, and no function has over 9% of its time. A batch of contacts needs about 330 vector operations
+per pass, of which 50 are multiplications and 120 widen, round and narrow around them. The remaining targets therefore need fewer passes or cheaper
+rounding, and both change results. `DirectSolver` is now 14% of the simulation sweep's time.
+
+Three runs against 0.3.0, in wall time on two loaded cores at once, so that each ratio varies by about 15%:
+
+| `field` | `scrum` | `pile` | `classroom` | `replica --bodies 400 --rovers 28` | `replica --replicas 4` |
+|---|---|---|---|---|---|
+| 3.4-4.2x | 1.4-1.7x | 1.1-1.5x | 2.2-2.9x | 2.1-2.8x | 3.2-3.7x |
+
+In three runs, the 40 steps of `Limits.CrowdPulledIntoOneSpotHasBoundedContactsAndStaysEnclosed` took 39-41 ms each, and the slowest 50 ms.
+5,000 balls that roll at 1 m/s on 50 floors took 14-16 ms. The program behind the earlier 25 ms was not kept, so its scene may differ.
+
 ## Not built
 
-- **Keeping a mechanism's factors between substeps.** The motion solve repeats the matrix of the preceding velocity solve, so 5 of 8 factorizations
-  would remain. By instruction count that is 12% of `chains`.
+- **Four lanes in the even halves of an AVX2 vector,** which needs three operations per product instead of nine. It would be a fifth
+  compilation of every kernel, for an estimated 4% of a small arena's tick.
 - **SIMD across mechanisms, and threads for one arena.** The rows need 128-bit products, and mechanisms share joint batches.
-- **Fewer iterations for a heap whose residual is small.** Contact iterations are 60% of `scrum`.
+- **Fewer iterations for a heap whose residual is small.**
 
 ## Rejected
 

@@ -23,4 +23,7 @@ A `field` of 1,500 bodies with 45 students, `chains` of 400 with 20, and ten sma
 changes were not measured separately. Before, the longest gap was 37 s, because `chains` had not resumed by the second restart. After, the gaps were 2.0 and 3.3 s.
 The small arenas had 189 instead of 39 commands refused; they share the one heavy thread with those replays.
 
+A similar run with engine version 4 had gaps of 1.8 and 2.6 s, and 130 refusals in the small arenas, at a load average of several hundred. That is too noisy to
+judge a change. The untried one is to replay the arena with the least remaining work first, instead of giving each 4 ms in turn.
+
 On 32 idle cores, `overlapping_faults` passed in one run.

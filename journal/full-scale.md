@@ -59,3 +59,42 @@ classrooms' p99 was 95 ms, against 30 to 34 ms in three other runs of that load.
 The next design to try sends frames to routers while the log syncs, and releases them on a commit
 notice from the leader. It would remove one hop and the step from the path, about 4 ms on this network,
 but simulators would have to undo a tick after a change of leader.
+
+## Release 0.4.0
+
+On one machine, `school_day` and `full_arenas` saturate the 32 cores, of which the generators take a quarter, so their tails say
+nothing about a cluster with room. Two questions need separate machines:
+
+1. Does `full_scale` hold with TLS and its faults on 120 server cores, and at which p99? It is also the first run of admission, eviction
+   and links on demand on hosts whose speeds differ.
+2. Do 50,000 displaced viewers return within 2 s without delaying other students?
+
+The first cluster has 14 hosts for an eighth of the load. The full load follows only if that leaves the questions open.
+
+### Runs
+
+Three sequencers of 4 cores, and 3 simulator hosts and 8 edge hosts of 8 cores, with client TLS and mutual TLS. Each edge host had a gateway, two routers
+and a generator; two of them served the large audience. The third run had five such hosts, 3 busy arenas of 17,000 spectators, 96 classrooms and only the
+router fault. Each host probed the next by UDP 20 times a second. No run had a violation, in 31 million commands and 1.3 billion frames.
+
+| | An eighth, f1faba86 | An eighth, 61d9880c | Surge, 61d9880c |
+|---|---|---|---|
+| Bare round trip, median host's p50 | 6.0 ms | 2.8 ms | 2.6 ms |
+| Its p99 on the best, median and worst host | 22, 57, 311 ms | 6, 11, 52 ms | 6, 16, 44 ms |
+| Stolen cores | 10.7 of 100 | 5.9 of 100 | 15.8 of 124 |
+| Cores of sequencers, simulators, routers and gateways | 1.5, 9.1, 15.5 | 1.3, 7.9, 14.0 | 1.1, 5.8, 16.7 |
+| Student p50, busy / classrooms | 51 / 42 ms | 29 / 21 ms | 31 / 28 ms |
+| Steady student p99 | 151 / 269 ms | 354 / 181 ms | 154 / 130 ms |
+| The generators' own lateness, p99 | 10 ms | 38 ms | 26 ms |
+| A sequencer and a simulator killed: a student's gap | 267 ms | 569 ms | |
+| Routers killed: displaced viewers, recovery | 13,225; a gap of 17.9 s | 540; 0.5 s | 33,742; 3.5 s |
+| Refused outside the faults | 4, so the run failed | 0 | 0 |
+
+Two runs had a mistake of mine. In the first, the router URLs lacked `?pinned=true`, so routers balanced spectators across the tunnels all the time. That
+overloaded them, and slow links were taken for cuts 790 times. In the second, pinned spectators all chose a host's first router, and I killed the other.
+
+1. **Not on 120 cores of these hosts.** An eighth takes 23 cores, so all would take about 185 (0.1.0 took 27 and 211, without client TLS). The p99 is not the product's:
+   single hosts lost half of their CPU time for seconds, and their generators were late by more than the target. Eviction named those hosts' routers, but pinned students cannot leave
+   their host. The full load would add no answer, and was not run.
+2. **No:** 33,742 TLS viewers took 3.5 s, and 4,882 needed a snapshot. Other students' p99 was 115 ms meanwhile, against 130 to 154 ms outside the fault.
+   The generator's share of a handshake is twice the router's, on the same cores.

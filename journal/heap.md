@@ -37,3 +37,40 @@ The first version mapped a huge page anyway when the reserve was empty. `full_ar
 10 GiB in a few seconds, and its join p99 rose from 7 s to 22 s: the guest had gigabytes of backed
 fragments, which only small pages can use. An allocation that outruns the reserve now gets small
 pages.
+
+## Growth over one hour
+
+In one hour of commit fc71229a, with 8 classrooms and no faults, the three sequencers' resident memory
+rose from 290 MiB (minutes 5 to 10) to 358: 27 MiB per process and hour, without levelling off. The simulators'
+rose from 229 to 258 MiB, and in `soak.json` on too few cores from 321 to 412.
+
+**No leak was found.** I ran the same binary twice for about 260 s with jemalloc's heap profiler, and grouped
+live allocations by stack. One run had 2.1 million commands (the hour: 3.1), and the other 1.7 million ticks
+of 110 arenas (the hour: 1.7). MiB of one process:
+
+| | Many commands | Many ticks |
+|---|---|---|
+| Sequencer: log entries, a sawtooth | 14-52 | 19-42 |
+| Sequencer: history tails and snapshots | 2-6 | up to 26 |
+| Sequencer: the rest, at 50 s and near the end | 9.6, 8.5 | 11.1, 11.7 |
+| Simulator: worlds, first and highest | 2.5, 6.0 | 4.5, 5.1 |
+| Simulator: the rest, first and near the end | 26.6, 26.9 | 28.9, 29.4 |
+
+These runs had only a tenth of the hour's WAL writes or fewer, no faults, and no replica that lagged for long,
+so they do not exclude a leak on those paths. The state that grows with history is small: 8 bytes per segment,
+a record per eighth checkpoint, and the participants. A sequencer's snapshots had 2.3 MB after the hour.
+
+Three things raise a sequencer's resident memory without a leak:
+
+- **The log follows the disk's speed.** Entries stay in memory until a snapshot, which a small partition takes only when the
+  WAL reaches 256 MiB. A busier machine puts more entries in each write. Filling the WAL took 144 s in a short run of this workload,
+  and about 205 s at the end of the hour, which makes about 5 MiB more. The bound is 9 MiB of counted entries per partition,
+  unless its snapshot is larger than 8 MiB.
+- **The address space grows by [fragmentation](sequencer-memory.md).** Without the profiler, a sequencer had 32 MiB
+  allocated after 275 s, 42 resident by jemalloc's count, and 65 of address space.
+- **The reserve of huge pages grows with the address space**, by a quarter of it, and never shrinks. It was about 13 MiB in that run;
+  the bound is 32 MiB. Sizing it by recent demand would save up to 28 MiB, but risks late ticks in a burst, and was not tried.
+
+That these explain the hour is an inference, because its processes recorded no allocator statistics. For the simulators, the pilots'
+bodies and joints explain a part: the checkpoints of the arenas that ran throughout grew by up to 80% without faults, and by 28% in `soak.json`, and
+had stopped growing by the last quarter. The students' quotas bound them. The rest of the growth in `soak.json` is not attributed.

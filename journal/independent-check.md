@@ -227,3 +227,63 @@ The first `overload` run evicted a node of each role, and held 12 arenas as `wai
 
 Two faults were the check's own. `decoded_views` decoded each distinct payload once, so two arenas of one scene lost each other's first frames; it now does so per arena.
 `corrupt_snapshot` flipped a bit in the match's trailer, which this client ignores; the match now starts after the classes.
+
+## The check of 0.4.0
+
+By a fourth model, which wrote no product code. It compared the manual's promises with the checks, and found these gaps.
+
+| Promise | Before | Added |
+|---|---|---|
+| Every viewer, result and replay has the same score | The sum of corrections; no rule ran, and the frame's trailer was ignored | A model of the rules, and a decoder of the trailer |
+| A rolling upgrade keeps all promises, and is reversible until finalized | The product's own tests | The variant `upgrade` |
+| All promises hold above 64 nodes | The simulation | `large` |
+| A controller's host can be replaced | The product's own tests | `hosts`, `five_hosts` |
+| Lists, quotas and idempotency keys are exact, and commands expire | The simulation and regression tests | `owners` |
+| Data and SDKs of earlier releases work | Stored directories | [Real upgrades](release-upgrades.md) |
+
+Programs, evictions, power loss, five members and the object store had checks already. The new variants run only if named, so CI gains only the match's load.
+
+**Scores.** Viewed positions are accurate to 4 mm, so they cannot decide a zone exactly. The model takes exact positions from the CSV, which
+the stepper decides, and applies the rules itself. Its first run differed in one respect, the tick at which a `stay` period ends. Then 16 matches at once, with random
+starts and ends, showed four rules that the manual lacked and now has: the phases in which a start, an end and a correction are declined, and that results omit
+a countdown. Each time the product was right and the model changed. About 220 rounds then had no other difference.
+After the model was written, its author read the product's test for a point in a zone, to confirm that boundaries are included.
+
+**Findings.** No run lost, repeated or forked anything.
+
+- Before a finalization, a gateway accepted a scene that the cluster's engine cannot load, and the arena was suspended. Fixed in 09ffec75.
+- The first two `large` runs hung in the check's relay, which takes a core for several hundred links. In the second, routers reached simulators
+  only through the controller's hosts, and got no frames once those were killed. Without the relay the same faults pass, so this variant cuts no link.
+
+### Runs
+
+All ran on a shared machine at a load average of 90 to 480. In the first two rows, one or two clusters shared three cores; the others had 12.
+
+| Commit | Variants | Result |
+|---|---|---|
+| Between 30dbb57e and 8b95316c | All but `owners`, with seed 1; `large` also with seed 2 | Passed |
+| b4b6be3b | With seeds 2 and 3: `owners`, `upgrade`, `hosts`, `five_hosts`. With seed 2: `three`, `five`, `overload`, `power`, `store` | Passed |
+| 7c331e76 | `--all-variants`: 13 clusters and 421,000 commands, in 466 s on 12 cores | Every check passed. In `three`, two mutations went undetected |
+| c6a51440, with the corrected mutations | `three`, `maintenance`, `overload`, `store` and `large`, at once | Passed |
+
+Those two mutations added a copy of a `start_round`, and the record had an unanswered request with the same payload, which explains such a copy. They now doctor
+an action with a unique payload, as they did before rounds repeated, and are detected in that record. A second reader accepted that. For the start and end of a round, the check therefore
+bounds the logged copies only by the number of requests that were not refused with 429 or 503.
+
+As a control of the whole harness, one run had a quota of 5 instead of 4, no idempotency keys, expiry ticks that were one too late, and a zone that was 1 cm too
+large. Exactly `quota_holds`, `each_key_has_one_arena`, `never_saved_after_expiry` and `viewed_scores_follow_the_rules` failed.
+
+The match lengthens `power` from 68 and 70 s to 76 and 75 s, in alternating runs.
+
+### Changed tests
+
+The diff of `tests/` from 1a665cb1 to 7c331e76 weakens no test. The pinned count of `two_rovers` rose by 6%, which [engine-speed](engine-speed.md) explains.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `spectator_pacer_test`, then `write_schedule_test` | Lost the return to one write per tick | Restored in its successor `spectator_queue_test`, with the documented bound of 83 |
+| `HttpApiTest.Saturated…` | A join at capacity gets 200 | As strict: the design changed. Creation still gets 503, and `Placement.*` asserts that the arena waits and then starts |
+| `SignalHandlerTest` | Results instead of errors | Stricter |
+| `tests/dst/forced_recovery.cpp` | Counts the present sequencers | The same value in the earlier schedules |
+| `check_teacher_actions` | Groups equal payloads, since rounds start repeatedly | The same condition for a single action; accepted by a second reader |
+| `Members.LaggingFollowerKeeps…` | Ignores a temporary file | As strict for complete blobs |

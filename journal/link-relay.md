@@ -48,3 +48,16 @@ Forty rounds of overlapping pauses of up to 0.7 s caused no tunnel and no replac
 - No relay helps a router that reaches no sequencer; its viewers must leave. With four of five routers in that state,
   a client that doubled its timeout at each router needed over 30 s (`--schedule link_cuts --seed 117`). It now
   doubles once per round of its list.
+
+## Jitter
+
+On 14 virtual machines whose network had a p99 of 22 to 310 ms, 790 link ends became tunnels in 3 minutes without any cut, most of them between routers. Up to
+64 nodes, routers link to each other so that a relayed feed needs no dial, and most such links carry nothing. Their probe every 0.5 s counted as
+unanswered after only 50 ms, because the link had been silent before it. With a direct path that stalls for 0.5 s ten times (`net_test --gtest_filter='Stalling*'`):
+
+| Link | Change | Replacements before | After |
+|---|---|---|---|
+| No messages for 5 s | A probe must be unanswered for 0.75 s | 10 | 0 |
+| In use | Each tunnel adds 0.2, 0.4 and then 0.8 s to the pair's next grace period, for a minute | 19 | At most 4 |
+
+The first cut of a link in use is repaired as fast as before. The run on separate machines was not repeated.

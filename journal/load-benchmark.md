@@ -92,3 +92,35 @@ them all clients were connected: the six students used both paths, so the gauge 
 before the change. [two-paths.md](two-paths.md#stalls-that-both-paths-share) has the fix.
 With it, 18 of 18 runs passed when the six clusters started 1 s apart. Started at once, 12 of 18 still exceeded 25 s, for another
 reason: the cores were saturated, HAProxy's health checks timed out, and clients kept reconnecting.
+
+## A second attempt at half the cost: missed
+
+Two builds ran in one benchmark, one in each of two equally loaded student processes, and then changed places. The same build in both
+differed by up to 2.5%. The load was about an eighth of each workload, on four saturated cores of a machine with a load average of 100 to 300.
+A saturated process never sleeps, so these figures leave out what polling gains.
+
+| Change | Workload | CPU time of a student process | Kept |
+|---|---|---|---|
+| Five prefetch stages across a batch of reads, including the records; one clock read fewer | `school_day` | -3%, -1% | Yes |
+| The same, with `DeadlineQueue` as a tree of lower bounds, 16-byte timers and a Protobuf arena (not measured apart) | `school_day` | +1%, -5% | Yes |
+| | `full_arenas` | -3%, -5% | |
+| | `solo_practice` | -7%, -9% | |
+| Prefetching a decoder's whole frame model | `solo_practice` | 0%, -2% | No |
+| All `recv` calls of a batch before its handlers, for the instruction cache | `school_day` | +2%, 0% | No |
+| Edge-triggered input, CUBIC instead of BBR, and a private descriptor table, together | `school_day` | -2%, -1%, -1%, +4% | No |
+| The program's text on huge pages | `school_day` | 0%, -1% | No |
+| **Now against 0.3.0's generator, on one cluster** | `school_day` | -7%, -7%, -1%, -5% | |
+| | `solo_practice --tls` | -1%, -2%, -8%, +9%, -10% | |
+
+The spectator process took 13% less than 0.3.0's, in two separate runs each.
+
+I expected a fifth from the prefetching, because the top functions were first accesses. Their samples moved to the prefetches instead.
+Half is out of reach with a kernel socket per client: the kernel alone takes 45% of 0.3.0's time, and decoding, which the checks require, a tenth.
+The present generator's profile of `school_day` on 32 cores was: user space 49%, `send` 16%, the ACKs that `recv` sends 12%, the rest of `recv` 10%,
+`epoll_wait` 6%, and page faults 2%. A large measurement should put the generators on [other hosts](../docs/benchmark.md#several-hosts).
+
+## Arenas that may be refused
+
+A client reports `waiting` both for an arena that awaits admission and for an admitted one whose ticks are held. So a block of a `may_be_refused` group
+that times out after the load asks the leader for the arena's state, and only `waiting` excuses it. Any other answer gives the arena 5 s more,
+because it may just have been admitted. With 30 piles that arrived on four cores, 21 were excused and the others ticked.

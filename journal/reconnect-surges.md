@@ -75,6 +75,29 @@ present one had 25 to 26 ms and 216 to 515 ms (two runs), and some spectators jo
   deployment a second address. Displaced students are ahead by timing instead; one who joins in the
   middle of a TLS surge waits like anyone else.
 
+## Students' networks go first
+
+The kernel's backlog cannot be reordered, so a `Listener` empties it into two queues, up to seven eighths of the open file limit. Addresses that have had a
+student get three turns in four, and handshake threads of normal priority. A router learns an address from a student's `Subscribe`, or earlier from the
+gateway that answered the join. Gateways have no links to routers, so that message passes through the arena's leader.
+
+3,000 TLS spectators joined within 0.5 s, and 25 students within the next second, from the address of a running class. Four cores, shared with other work; alternating runs:
+
+| | Students' join p50, ms | Slowest, ms |
+|---|---|---|
+| In order of arrival | 2,654, 2,662, 2,744 | 2,945, 3,029, 3,092 |
+| Students' networks first | 22, 49, 61 | 279, 284, 345 |
+
+The spectators' generator was starved in all six runs, so their join times say nothing. Round robin over addresses would also pass the regression test,
+but only because its spectators share one address, which real ones do not.
+
+## Why a TLS crash takes longer
+
+An eighth of `router_crash --tls` on four cores had 2,110 viewers live again in 2.05 s, and the cores were saturated meanwhile. Handshakes took 2 CPU seconds,
+two thirds of them in the generator. In isolation, a server's side takes 0.30 to 0.43 ms and a client's 0.59 to 0.96 ms, of which 0.50 to 0.83 are the step that
+decodes and verifies the certificate. The higher figures are with four threads. So on one machine the clients' share of the CPUs probably bounds the recovery.
+Three more runs took 1.5, 1.6 and, with the generator's timers 44 ms late, 2.7 s. The full workload was not profiled.
+
 ## Overload
 
 A loop refuses spectators once every write for seven ticks had waited seven ticks. Using the minimum

@@ -148,3 +148,43 @@ class that was already running paid 2 to 4 ms and missed the 33 ms target for a 
 running classes come first, and one run on a loaded machine is too little to change that. The real fix is
 to tell students apart before the handshake, by a second port or host name
 ([reconnect-surges](reconnect-surges.md#not-built)).
+
+## Features of 0.4.0 by interface
+
+`node bench/clients/lesson_features.js`, the median of three runs on two cores of a machine at a load average above 300, in ms, as small / large.
+Small is one round of football with 4 players, programs of 5 lines and 5 arenas. Large is 50 rounds of `team_event` with 300 players, 300 programs
+of 21 kB and 186 arenas.
+
+| Feature | HTTP | Command line | TypeScript | Python |
+|---|---|---|---|---|
+| Results | 40 / 111 | 113 / 174 | 41 / 285 | 39 / 169 |
+| Results as CSV | 39 / 124 | 108 / 187 | 39 / 96 | 37 / 104 |
+| Replay of the rounds | none | 66 / 289 | 14 / 208 | 10 / 82 |
+| Store a program | 4 / 10 | none | 6 / 8 | none |
+| List programs | 4 / 5 | none | 4 / 14 | 2 / 3 |
+| Read a program | 3 / 4 | none | 3 / 7 | 2 / 2 |
+| List arenas | 3 / 4 | 76 / 99 | 5 / 15 | 2 / 8 |
+| Create a `Simulation` | none | none | 15 / 14 | 0 / 1 |
+| 600 steps, driving in each | none | none | 114 / 131 | 9 / 17 |
+| List keys | none | 507 / 562 | none | none |
+| `log export` | none | 82 / 1,245 | none | none |
+
+- The worst gap was the command line's fixed cost. With `SSL_CERT_FILE` set, every command, node and backup thread parsed that bundle, even for `http://`.
+  Now the first TLS connection does: a command takes 25-26 ms of CPU time instead of 58-59 (three alternating runs). The table precedes this.
+- `migrate` took 0.3-0.7 s to plan and 1.3-2.7 s to confirm, on the data of 0.1.0 and 0.2.0 in `tests/releases`. No large directory of those releases was timed, nor a key's change.
+- Results wait 33 ms for the newest tick's verification, and `key list` for every node's next report. Both are needed for a current answer.
+- TypeScript's steps include compilation. Over 20,000 steps it makes 25,000 to 27,000 per second.
+- Python's `Simulation` was reported at 18,000 steps/s when it drives in every tick, against a target of 20,000. `bench/clients/simulation.py` now gives
+  32,500 to 35,600, with no change to the SDK's simulation code. I did not separate the faster engine from the machine's load.
+
+## 0.4.0 against the baseline
+
+`hot_commands`, three alternating runs on 32 idle cores. docs/performance.md compares with 0.3.0.
+
+| Commit | Student p99 | Spectator p99 | Server cores |
+|---|---|---|---|
+| 54b12a8 | 22.7-22.8 ms | 28-29 ms | 1.8-1.9 |
+| 0b0106c2 | 21.6-22.0 ms | 89 ms | 1.3-1.4 |
+
+Spectators are slower by design, since they get five ticks per write. One run of `bench/object_store.py classes --arenas 6000 --store-cores 3` on 0b0106c2 had a student p99
+of 23.7 ms without a store, 22.5 ms during uploads, and 40.1 ms while the store was down. The host withheld 223 CPU seconds during those three, so the last is unexplained.

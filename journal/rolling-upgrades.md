@@ -17,5 +17,13 @@ Sequencers report their version, so a forced recovery of the controller cannot l
 **Testing needs two releases.** A second build of the tree would double the build time. Instead the table is a parameter of the node. The older
 test release runs engine 3, and the newer one adds engine 4 and higher format numbers. So the engine really changes, but no record's layout does.
 
-**A release that adds a version** must also gate what it changes beyond entries, snapshots, new arenas and the engine of waking arenas:
-imports and restores of newer data, and new messages (`PeerNetwork::get_version`).
+**Imports and restores** were not gated at first. Before the finalization, an experiment file, a backup's record and a match scene of the newer
+engine were all accepted, and no release checked a restored record's engine at all. The leader now refuses a newer engine, and the gateway a newer
+record or a scene that the cluster's engine cannot decode. Records in backups and in the object store carry the cluster's format, not the binary's;
+no test shows that, because both test releases have one record layout.
+
+**A release that adds a version** must also gate its new messages (`PeerNetwork::get_version`), commands and segment formats.
+
+**Gaps on real processes** were once 26 to 261 ms, on a loaded machine. No cause in the product was found. Twelve rolls of 11 nodes, at a load average above 120,
+had longest gaps of 25 to 74 ms. Nine ran as three clusters at once, beside a timer on each core and a loop of syncs. Each of their three gaps above 55 ms
+coincided with a stall of one of those probes, and two hit different clusters in the same 2 ms.

@@ -80,3 +80,44 @@ per arena. Pausing on a "late" notice stutters, and would throttle a router that
 So a late router reports its newest tick, and the leader keeps a window of 16 ticks, as with the
 replicas. It holds only while all watchers are behind: otherwise one slow router could slow a class
 that is served elsewhere. The price is that such a router's own viewers stay stale.
+
+## Scheduling and the third replica: no gain found
+
+For 0.4.0 the p99 was 158 to 218 ms. One run on 32 cores changed its variant every 1.5 s, because separate runs differ by more than any variant.
+The host withheld 2 to 7 cores in the four usable runs, and 14 to 19 in two more. Without a variant, `school_day` had 4.9 idle cores, and yet:
+
+| Threads | Count | Running, cores | In a run queue, cores |
+|---|---|---|---|
+| Routers' viewer loops | 12 | 5.5 | 5.3 |
+| Students' generators | 16 | 5.5 | 6.2 |
+| Simulators' live workers | 18 | 7.9 | 6.6 |
+| Simulators' loops | 3 | 0.8 | 1.6 |
+| Sequencers' loops | 3 | 1.0 | 1.2 |
+
+So a viewer loop sleeps for a tenth of the time although it runs for under half, and any disturbance leaves a backlog. I suspect that the kernel
+does not wake a thread on a virtual CPU that the host has descheduled, but did not confirm it.
+
+Student p99 in ms, over three or four periods per cell. It followed the stolen time more than the variant.
+
+| Variant | `school_day` | The same at 75% | `full_arenas`, two runs |
+|---|---|---|---|
+| None | 231 | 178 | 103, 143 |
+| The third replica's jobs go last in the queue | 314 | 191 | 153, 264 |
+| They run at niceness 10 | 325 | 221 | 145, 144 |
+| The same, three ticks at a time | 258 | 187 | 132, 109 |
+| The same, six ticks at a time, and spectators' generators under `SCHED_IDLE` | 272 | 166 | 178, 168 |
+| Only the latter | 284 | 155 | 175, 186 |
+| Slices of 300 us for the sequencers', simulators' and verifying loops | 285 | 176 | 123, 76 |
+| Niceness -10 for those loops | 336 | 378 | 282, 384 |
+| Five cores for those loops alone | 241 | 157 | 143, 179 |
+| Separate cores for each role | 301 | 127 | 158, 279 |
+| Slices of 100 us for all threads | 227 | 205 | 230, 168 |
+
+Only the higher priority had a consistent effect, and it was bad: those loops took more CPU time, presumably in smaller batches.
+Separate cores saved the sequencers a tenth of their time, and deserve a run on a host without other tenants.
+
+Commit dcf5bbfd has the variants for the third replica. On four cores, three or six ticks at a time saved 8 to 12% of the simulators' time in `solo_practice`
+and 4 to 6% in `full_arenas`; the unchanged routers took up to 7% less in the same periods. That is about half a core of 28, and
+a simulator with a backlog already runs several ticks per job. In exchange, a frame would wait for the slower of two replicas instead of the second of three.
+
+The second path is not a cause: at a p99 of 233 ms on four cores, at most 5% of the students used it after the warm-up.

@@ -123,3 +123,31 @@ from 50,000,000 fail. A seed reproduces only on its own commit.
 The disk budget counts sequencers, not members per partition, so it is not exhausted in clusters with
 spare sequencers. A run loses its majority at most once, and saves no experiment in the
 abandoned entries. Abandoned ticks are compared between viewers, but not replayed: their log is destroyed.
+
+## Do the regression seeds' bugs still have tests?
+
+New actors have shifted every schedule, so the seeds may no longer reach their bugs. I planted ten of the bugs again, nine of them in one build,
+and each test below failed. No test had to be added.
+
+| Seed | Test |
+|---|---|
+| 2200 | `RateLimiter.CommandsIssuedDuringAnOutageAreAdmittedAfterReopening` |
+| 1430 | `UpstreamFault.StatusFromADeposedLeaderIsIgnored` |
+| 1155 | `ViewHash.InjectedCorruptionOfOneBodyDependsOnTheSeed` |
+| 2571 | `Arenas.SceneThatNoMemberCouldStoreIsStoredOnceTheDisksHaveRoom` |
+| 143078 | `Sessions.CommandsThatAreResentInSeveralEpochsCountOnceTowardTheRateLimit` |
+| 305 | `Members.CorruptBlobThatWasDeletedMeanwhileIsRemoved` |
+| 465 | `FrameVerifierTest.ReplicasThatDisagreeOnOneTickDoNotVerifyTheNext` |
+| 135 | `HttpApiTest.UnknownPartitionIsNotDeniedWithoutTheController` |
+| 950006960 | `SlowOutcomeSearch.AnswersALaterEpoch` |
+| 212 | `ObjectStorage.ReplacementOfAnArchivedArenaFetchesOnlyItsLocalBlobs` |
+
+The other three were in the negotiated forced recovery, which [stored plans](recovery-plan.md) have replaced, so I did not plant them. Their
+scenarios are `UnlinkedSurvivors.SimultaneousRequestsStartOneGeneration` (12107), `ForcedRecovery.OnTwoSurvivorsContinuesOneLog` (13227)
+and `ForcedRecovery.OldDiskOfTheSoleVoterElectsNobody` (12782).
+
+## A lost node that still leads
+
+Seed 4112196 failed in the sweep for 0.4.0: a view stayed paused after a declared loss. The schedule repeated the declaration until every partition had a leader, and
+assumed that an isolated leader resigns within 0.5 s. This one took 1.2 s, so the members of its partition were never told. The operator's command repeats and forwards
+the declaration itself. The schedule now also continues while a lost node leads; a second reader found it as strict as before.

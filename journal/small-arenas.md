@@ -34,9 +34,9 @@ Direct writes were also copied to their aligned buffer byte by byte, which took 
 The prices: a stall of the simulators holds an arena two ticks sooner, so reports wait only from 128 replicas on. A new leader may have
 three more entries to apply.
 
-## Phases by load: pending
+## Phases by load
 
-[pending/shared-phases.patch](pending/README.md) merges a leader's light partitions into one phase. 24 classrooms of ten students, two alternating runs:
+`PhasePlanner` merges a leader's light partitions into one phase. 24 classrooms of ten students, two alternating runs:
 
 | Phases per leader | Sequencer cores | Simulator cores | Student p50, ms | Student p99, ms |
 |---|---|---|---|---|
@@ -54,13 +54,14 @@ By its estimate of work, those partitions do not merge.
 | Design | Result |
 |---|---|
 | Stepping the last batch on the simulator's loop (commit 453611dc) | 0.53 simulator cores against 0.54 to 0.55, with no gain in latency. A suddenly heavy or hung step would stop all arenas, on all three replicas |
+| On the simulator's loop: two atomic operations fewer per tick, and staged prefetching of a tick batch | 3% of that loop and 2% of the process, between simulators of one `solo_practice` cluster. Its profile is flat, at about 2 us of user time per replica tick |
 | Batches of at least 0.9 ms instead of 0.4 | No gain relative to the other roles' time |
 | Scheduler slices of 100 us for the loops and the log thread, with 200 arenas on four cores | Student p99 51 and 42 ms against 25 and 28 |
 | The same, with the workers under `SCHED_BATCH` | 31 and 45 ms |
 
 ## What remains
 
-One run each on 32 idle cores, with the pending patch and a profiler for 4 s:
+One run each on 32 idle cores, with shared phases and a profiler for 4 s:
 
 | Workload | Student p99, ms | Commit p50 / p99, ms | Sequencer cores | Simulator cores | The loops' share of those | All cores, with the generator |
 |---|---|---|---|---|---|---|

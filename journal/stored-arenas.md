@@ -62,3 +62,19 @@ blobs, which makes a repetition continue. A random history id keeps two clusters
 
 Both settings are off because they delete users' data. A trim logs the checkpoint at which the history
 will begin: checkpoints are otherwise recomputable, and possibly on one member only.
+
+## A million arenas
+
+`bench/object_store.py history --arenas 1000000`: arenas of 10 bodies, all evicted to MinIO, on three sequencers with 12 partitions. Everything ran on
+tmpfs and two cores of a machine at a load average above 100.
+
+| One sequencer | 20,000 | 200,000 | 1,000,000 | Per further arena |
+|---|---|---|---|---|
+| Snapshots, MiB | 3.1 | 31.1 | 156.7 | 164 B |
+| Memory after a restart, MiB | 84 | 166 | 498 | 440 B |
+| Memory without one, MiB | 88 | 224 | 492 | 430 B |
+| Directory with the WAL, MiB | 116 | 320 | 445 | |
+| Restart until redundant, s | 2.0, 2.0, 2.2 | 3.3, 4.8, 4.6 | 8.2, 9.2, 7.6 | |
+| Replacement until redundant, s | 4.8, 1.8, 1.7 | 17.8, 3.2, 2.9 | 28.3, 6.2, 7.3 | |
+
+The first replacement of each series was the slowest, for a cause that I did not find. docs/capacity.md extrapolates from these figures.

@@ -90,3 +90,15 @@ leave in the heap; that was not traced.
 Sealing with ipsec-mb instead of EVP added -0.2, 0.7 and 1.1 us to a plain write; the first figure shows the
 noise. Half a microsecond is 6% of a write. It was not kept: the library is 12 MB and only for x86, and EVP
 would have to stay beside it.
+
+## AES-GCM on 512-bit vectors: rejected
+
+Commit 8fc3a6f6 sealed and opened AES-128-GCM records with 150 lines of VAES intrinsics, which equaled OpenSSL at every record size.
+
+| Sealing with a new key, ns, three runs | 130 bytes | 600 | 2,800 |
+|---|---|---|---|
+| OpenSSL 3.0's provider | 347-360 | 491-521 | 1,051-1,259 |
+| Intrinsics | 109-112 | 172-178 | 473-493 |
+
+Switched on and off every 0.5 s within one run, it saved routers 4% (±2) on an eighth of `class_period` and 7% (±4) on an eighth of `hot_arena`.
+It was removed: cryptography that guards students' tokens must be audited, and newer releases of OpenSSL have VAES code of their own.

@@ -7,20 +7,13 @@ import { launchBrowser } from "../../tests/e2e/browser.js";
 import { getRepositoryPath, startCluster } from "../../tests/e2e/cluster.js";
 import { installPythonSdk, runPython } from "../../tests/e2e/python.js";
 import { timeBrowser } from "./features_browser.js";
-import { createTimer, recordArena, SCENES } from "./recording.js";
+import { createTimer, recordArena, repeatInBatches, SCENES } from "./recording.js";
 
 const TICK_COUNT = 20 * TICKS_PER_SECOND;
 const SIZES = {
   playground: { sceneBodyCount: 10, rosterSize: 10, arenaCount: 3 },
   pile: { sceneBodyCount: 4900, rosterSize: 300, arenaCount: 150 },
 };
-const BATCH_SIZE = 20;
-
-async function repeatInBatches(count, action) {
-  for (let index = 0; index < count; index += BATCH_SIZE) {
-    await Promise.all(Array.from({ length: Math.min(BATCH_SIZE, count - index) }, action));
-  }
-}
 
 /** Returns the text of a scene file that lists `bodyCount` hexagons. */
 function formatScene(bodyCount) {

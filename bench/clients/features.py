@@ -2,23 +2,10 @@
 
 import json
 import sys
-import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
 
 from tickarena import Api, join_arena, load_replay, write_csv
-
-Result = TypeVar("Result")
-durations: dict[str, float] = {}
-
-
-def time_action(name: str, action: Callable[[], Result]) -> Result:
-    start_time = time.monotonic()
-    result = action()
-    durations[name] = round(time.monotonic() - start_time, 3)
-    return result
-
+from timing import durations, time_action
 
 inputs = json.loads(sys.argv[1])
 api, links = Api(inputs["dashboard"]), inputs["links"]

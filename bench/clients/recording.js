@@ -2,6 +2,7 @@ import { joinArena, TICKS_PER_SECOND } from "tickarena";
 import { PILE_SCENE, stirPile } from "./pile.js";
 
 const STUDENT_COUNT = 10;
+const BATCH_SIZE = 20;
 export const SCENES = { playground: { kind: "demo" }, pile: PILE_SCENE };
 
 /** Returns a function that runs an action, and stores its duration in seconds in `durations`. */
@@ -11,6 +12,12 @@ export const createTimer = (durations) => async (name, action) => {
   durations[name] = Math.round(performance.now() - startTime) / 1000;
   return result;
 };
+
+export async function repeatInBatches(count, action) {
+  for (let index = 0; index < count; index += BATCH_SIZE) {
+    await Promise.all(Array.from({ length: Math.min(BATCH_SIZE, count - index) }, action));
+  }
+}
 
 /** Drives rovers in a new arena of `SCENES[name]`. Returns its links and the verified range. */
 export async function recordArena(cluster, name, tickCount) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "bench/student.hpp"
 
@@ -9,6 +10,8 @@ namespace tickarena::bench {
 namespace {
 
 constexpr Duration kInspectionInterval = 50ms;
+/// An arena that was admitted just before the drain timeout has this long to tick.
+constexpr Duration kLateAdmissionTimeout = 5s;
 /// One viewer in this many decodes every frame after its first resync.
 constexpr uint32_t kResyncSampleInterval = 50;
 
@@ -37,7 +40,9 @@ BlockContext make_context(ShardContext& shard, const Plan& plan, const pb::Plann
 
 ClientBlock::ClientBlock(ShardContext& shard, const Plan& plan, const pb::PlannedBlock& block,
                          Task on_finished)
-    : context_(make_context(shard, plan, block)), on_finished_(std::move(on_finished)) {
+    : arena_(plan.message.arenas(static_cast<int>(block.arena_index()))),
+      context_(make_context(shard, plan, block)),
+      on_finished_(std::move(on_finished)) {
   for (uint32_t offset = 0; offset < block.client_count(); ++offset) {
     add_initial_client(plan.workload.arenas[block.arena_index()],
                        block.first_client_index() + offset, block.has_students());
@@ -126,11 +131,29 @@ void ClientBlock::inspect_clients() {
   for (const std::unique_ptr<Viewer>& viewer : viewers_) {
     viewer->sample_status(now);
   }
-  if (!has_load_ended_ ||
-      (now < drain_deadline_ && !std::ranges::all_of(viewers_, &Viewer::is_drained))) {
+  const bool is_drained = has_load_ended_ && std::ranges::all_of(viewers_, &Viewer::is_drained);
+  if (!has_load_ended_ || (now < drain_deadline_ && !is_drained)) {
     clock.schedule_task(now + kInspectionInterval, [this] { inspect_clients(); });
+  } else if (is_drained || !context_.group.may_be_refused) {
+    disconnect_clients();
+  } else {
+    // A client cannot tell a waiting arena from an admitted one whose ticks are held.
+    context_.shard.api.get_arena(arena_.teacher_token(), {arena_.arena_id()},
+                                 std::bind_front(&ClientBlock::handle_arena_state, this));
+  }
+}
+
+void ClientBlock::handle_arena_state(const Result<ArenaDetails>& arena) {
+  context_.record.set_is_waiting(arena && arena->state == "waiting");
+  if (context_.record.is_waiting() || std::exchange(has_extended_drain_, true)) {
+    disconnect_clients();
     return;
   }
+  drain_deadline_ = context_.shard.clock.get_elapsed() + kLateAdmissionTimeout;
+  inspect_clients();
+}
+
+void ClientBlock::disconnect_clients() {
   for (const std::unique_ptr<Viewer>& viewer : viewers_) {
     viewer->disconnect(/*is_end_of_run=*/true);
   }

@@ -26,7 +26,10 @@ class ClientBlock {
   void replace_spectator(Duration due);
   /// Samples every status, and ends the block once its clients are drained.
   void inspect_clients();
+  void handle_arena_state(const Result<ArenaDetails>& arena);
+  void disconnect_clients();
 
+  const pb::PlannedArena& arena_;
   BlockContext context_;
   Task on_finished_;
   std::vector<std::unique_ptr<Viewer>> viewers_;
@@ -35,6 +38,7 @@ class ClientBlock {
   const Viewer* decoder_ = nullptr;
   bool has_slow_viewer_ = false;
   bool has_load_ended_ = false;
+  bool has_extended_drain_ = false;
   Duration drain_deadline_ = Duration::max();
 };
 

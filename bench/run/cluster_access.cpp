@@ -50,8 +50,9 @@ Result<pb::PlannedArena> ClusterAccess::create_arena(const std::string& admin_to
   const ArenaGroup& group = workload.get_group(arena_index);
   const std::string name = fmt::format("{} {}", group.name, arena_index);
   const std::string scene = fmt::format(
-      R"({{"kind": "{}", "bodies": {}, "rovers": {}, "seed": {}}})", group.scene_kind,
-      group.scene_kind == "empty" ? 0 : load.body_count, load.student_count, load.seed >> 40);
+      R"({{"kind": "{}", "bodies": {}, "rovers": {}, "seed": {}{}}})", group.scene_kind,
+      group.scene_kind == "empty" ? 0 : load.body_count, load.student_count, load.seed >> 40,
+      group.match_document.empty() ? "" : R"(, "match": )" + group.match_document);
   // A repeated request can leave an unused arena behind, which costs the cluster nothing.
   const Result<ArenaId> arena_id = call_api<ArenaId>(
       [&](auto callback) { api_.create_arena(admin_token, name, scene, std::move(callback)); });
@@ -70,6 +71,11 @@ Result<pb::PlannedArena> ClusterAccess::create_arena(const std::string& admin_to
     });
     TICKARENA_RETURN_IF_ERROR(link);
     *token = std::move(*link);
+  }
+  if (!group.match_document.empty()) {
+    TICKARENA_RETURN_IF_ERROR(call_api<Tick>([&](auto callback) {
+      api_.start_round(arena.teacher_token(), *arena_id, std::move(callback));
+    }));
   }
   return arena;
 }

@@ -1,5 +1,6 @@
 #include "bench/generator.hpp"
 
+#include <google/protobuf/arena.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -170,7 +171,11 @@ Result<void> run_shard(const GeneratorOptions& options, size_t shard_index) {
   const Instant start = convert_unix_time(options.start_unix_time_s);
   std::future<ResourceUse> own_use =
       std::async(std::launch::async, measure_own_use, std::cref(plan->workload), start);
-  pb::ShardRecord record;
+  // Millions of small records, which are never freed.
+  google::protobuf::ArenaOptions memory_options;
+  memory_options.max_block_size = 1 << 20;
+  google::protobuf::Arena memory(memory_options);
+  auto& record = *google::protobuf::Arena::CreateMessage<pb::ShardRecord>(&memory);
   TICKARENA_RETURN_IF_ERROR(plan->message.shards(static_cast<int>(shard_index)).runs_replays()
                                 ? run_replays(*plan, start, record)
                                 : run_clients(*plan, shard_index, options, start, record));

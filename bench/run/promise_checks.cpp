@@ -6,6 +6,7 @@
 #include "base/hash.hpp"
 #include "base/limits.hpp"
 #include "bench/workload.hpp"
+#include "simulation/formats/command.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -148,6 +149,12 @@ void ArenaLogBuilder::add_page(const pb::HistoryPage& page) {
   for (const pb::LoggedTick& tick : page.ticks()) {
     uint32_t index = 0;
     for (const pb::LoggedCommand& command : tick.commands()) {
+      // ClusterAccess::create_arena() starts a match's round before any client joins.
+      if (log_.commands.empty() && command.is_teacher() &&
+          command.data() == world::encode_command(world::StartRoundCommand{})) {
+        ++index;
+        continue;
+      }
       log_.commands.insert(
           {{command.session_id(), command.sequence()},
            {{tick.tick()}, index++, static_cast<uint32_t>(hash_bytes(command.data()))}});

@@ -1,6 +1,8 @@
 #include "bench/run_clock.hpp"
 
-#include <algorithm>
+#include <utility>
+
+#include "base/prefetch.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -16,20 +18,26 @@ RunClock::RunClock(Environment& environment, Instant start)
 }
 
 void RunClock::schedule_task(Duration elapsed, Task task) {
-  tasks_.push_back({{elapsed, ++scheduled_count_}, std::move(task)});
-  std::ranges::push_heap(tasks_, std::greater{}, &TimedTask::key);
+  if (free_task_indexes_.empty()) {
+    free_task_indexes_.push_back(static_cast<uint32_t>(tasks_.size()));
+    tasks_.emplace_back();
+  }
+  timers_.push({elapsed, ++scheduled_count_, free_task_indexes_.back()});
+  tasks_[free_task_indexes_.back()] = std::move(task);
+  free_task_indexes_.pop_back();
 }
 
 Instant RunClock::poll() {
   const Duration elapsed = get_elapsed();
-  for (int count = 0; count < kTasksPerPollMax && !tasks_.empty() && tasks_[0].key.first <= elapsed;
+  for (int count = 0; count < kTasksPerPollMax && !timers_.empty() && timers_.top().due <= elapsed;
        ++count) {
-    std::ranges::pop_heap(tasks_, std::greater{}, &TimedTask::key);
-    const Task task = std::move(tasks_.back().task);
-    tasks_.pop_back();
-    task();
+    const uint32_t task_index = timers_.top().task_index;
+    prefetch_line(&tasks_[task_index]);
+    timers_.pop();
+    free_task_indexes_.push_back(task_index);
+    std::exchange(tasks_[task_index], nullptr)();
   }
-  return tasks_.empty() ? kNever : to_instant(tasks_[0].key.first);
+  return timers_.empty() ? kNever : to_instant(timers_.top().due);
 }
 
 Instant convert_unix_time(double unix_time_s) {

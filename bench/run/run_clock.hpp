@@ -1,6 +1,6 @@
 #pragma once
 
-#include <utility>
+#include <queue>
 #include <vector>
 
 #include "base/environment.hpp"
@@ -21,19 +21,27 @@ class RunClock final : private Poller {
   void schedule_task(Duration elapsed, Task task);
 
  private:
-  struct TimedTask {
-    /// The due time and the number of the call.
-    std::pair<Duration, uint64_t> key;
-    Task task;
+  /// Small, because moving these is most of the cost of a timer.
+  struct Timer {
+    Duration due;
+    /// The number of the call, modulo 2^32.
+    uint32_t sequence;
+    uint32_t task_index;
+
+    bool operator>(const Timer& other) const {
+      return due != other.due ? due > other.due
+                              : static_cast<int32_t>(sequence - other.sequence) > 0;
+    }
   };
 
   Instant poll() override;
 
   Environment& environment_;
   Instant start_;
-  /// A min-heap.
-  std::vector<TimedTask> tasks_;
-  uint64_t scheduled_count_ = 0;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  std::vector<Task> tasks_;
+  std::vector<uint32_t> free_task_indexes_;
+  uint32_t scheduled_count_ = 0;
 };
 
 /// Returns the reading of this machine's monotonic clock at `unix_time_s`.

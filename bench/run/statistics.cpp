@@ -171,7 +171,9 @@ class ArenaAnalysis {
       return;
     }
     const int last_tick = find_newest_tick(stop_us);
-    if (find_newest_tick(INT64_MAX) == last_tick && !group_.may_be_refused) {
+    const bool is_excused =
+        group_.may_be_refused && std::ranges::any_of(records_.blocks, &pb::BlockRecord::is_waiting);
+    if (find_newest_tick(INT64_MAX) == last_tick && !is_excused) {
       run_.stalled_arena_ids.push_back(records_.arena_id.value);
     }
     // An arena does not tick before its first client, whose wait is reported as join latency.

@@ -56,7 +56,7 @@ void Student::handle_displaced(Duration now) {
 
 void Student::on_view_update(const client::ViewUpdate& update) {
   Viewer::on_view_update(update);
-  const Duration now = get_elapsed();
+  const Duration now = get_update_time();
   if (outstanding_count_ == 0) {
     seen_ticks_.clear();
   } else {
@@ -70,6 +70,17 @@ void Student::on_view_update(const client::ViewUpdate& update) {
       now < get_context().group.stop) {
     next_claim_at_ = now + kJoinAllowance;
     submit_command(world::ClaimRoverCommand{}, now);
+  }
+}
+
+void Student::prefetch_state(PrefetchStage stage) const {
+  Viewer::prefetch_state(stage);
+  if (stage == PrefetchStage::kHeaders) {
+    prefetch_object(this);
+  } else if (stage == PrefetchStage::kLists && outstanding_count_ > 0) {
+    prefetch_line(static_cast<const void*>(&submitted_.back()));
+  } else if (stage == PrefetchStage::kElements && outstanding_count_ > 0) {
+    prefetch_object(submitted_.back());
   }
 }
 
@@ -131,6 +142,11 @@ void Student::schedule_command(Duration due) {
 }
 
 void Student::send_due_command() {
+  prefetch_object(this);
+  prefetch_object(find_client());
+  prefetch_object(&get_context());
+  prefetch_object(&record_);
+  prefetch_line(static_cast<const void*>(submitted_.data() + submitted_.size()));
   const Duration deadline =
       std::max(get_options().connect_at + kJoinAllowance, get_context().shard.workload.warmup);
   if (next_due_ >= deadline || (pilot_.has_rover() && has_been_live())) {

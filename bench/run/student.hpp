@@ -26,6 +26,7 @@ class Student final : public Viewer {
   void handle_joined() override;
   void handle_displaced(Duration now) override;
   void on_view_update(const client::ViewUpdate& update) override;
+  void prefetch_state(PrefetchStage stage) const override;
   void on_epoch_opened(const protocol::EpochOpened& opened) override;
   void on_command_sent(client::CommandId id, const protocol::SubmitCommand& message) override;
   void on_command_acknowledged(client::CommandId id,

@@ -94,6 +94,19 @@ void ViewRecorder::record_error(const Error& error) {
   }
 }
 
+void ViewRecorder::prefetch_ticks(PrefetchStage stage) const {
+  const auto& ticks = record_.ticks();
+  if (stage == PrefetchStage::kLists) {
+    prefetch_object(&record_);
+  } else if (stage == PrefetchStage::kElements && !ticks.empty()) {
+    // The array's header precedes its first element.
+    prefetch_line(static_cast<const void*>(ticks.data()));
+    prefetch_line(static_cast<const void*>(ticks.data() + ticks.size() - 1));
+  } else if (stage == PrefetchStage::kNeighbors && !ticks.empty()) {
+    prefetch_object(&*ticks.rbegin());
+  }
+}
+
 pb::TimelineSlot& get_timeline_slot(pb::ShardRecord& record, Duration start) {
   const int index = static_cast<int>(std::max(start, Duration{}) / kTimelineSlotWidth);
   while (record.timeline_size() <= index) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/prefetch.hpp"
 #include "bench/workload.hpp"
 #include "client/core/view_session.hpp"
 #include "proto/benchmark.pb.h"
@@ -30,6 +31,8 @@ class ViewRecorder {
   void record_live_status(Duration now, Tick tick);
   /// See client::ViewObserver::on_view_error().
   void record_error(const Error& error);
+  /// Prefetches the records of the newest ticks, from PrefetchStage::kLists on.
+  void prefetch_ticks(PrefetchStage stage) const;
 
  private:
   pb::BlockRecord& record_;

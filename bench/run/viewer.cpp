@@ -60,7 +60,7 @@ const view::View* Viewer::find_view() const {
 }
 
 void Viewer::on_view_update(const client::ViewUpdate& update) {
-  const Duration now = get_elapsed();
+  const Duration now = update_time_ = get_elapsed();
   if (!context_.recorder.record_update(now, tick_, update)) {
     return;
   }
@@ -92,6 +92,14 @@ void Viewer::on_view_update(const client::ViewUpdate& update) {
       join_record_->set_live_us(to_record_time(now));
     }
     last_live_at_ = now;
+  }
+}
+
+void Viewer::prefetch_state(PrefetchStage stage) const {
+  if (stage == PrefetchStage::kHeaders) {
+    prefetch_object(&context_);
+  } else {
+    context_.recorder.prefetch_ticks(stage);
   }
 }
 

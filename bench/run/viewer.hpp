@@ -67,6 +67,9 @@ class Viewer : protected client::ArenaObserver {
   /// Called when the router connection is lost.
   virtual void handle_displaced(Duration /*now*/) {}
   void on_view_update(const client::ViewUpdate& update) override;
+  void prefetch_state(PrefetchStage stage) const override;
+  /// Returns the time of the last on_view_update().
+  [[nodiscard]] Duration get_update_time() const { return update_time_; }
 
   [[nodiscard]] BlockContext& get_context() const { return context_; }
   [[nodiscard]] Duration get_elapsed() const { return context_.shard.clock.get_elapsed(); }
@@ -91,6 +94,7 @@ class Viewer : protected client::ArenaObserver {
   pb::JoinRecord* join_record_ = nullptr;
   bool has_left_ = false;
   std::optional<Tick> tick_;
+  Duration update_time_{};
   std::optional<Duration> last_update_at_;
   bool has_update_on_connection_ = false;
   /// The last update that left the view live.

@@ -43,6 +43,7 @@ class Field {
   }
 
   [[nodiscard]] bool is_object() const { return value_.is_object(); }
+  [[nodiscard]] std::string format_json() const { return value_.dump(); }
 
   [[nodiscard]] std::optional<Field> find_field(const std::string& key) const {
     return value_.contains(key) ? std::optional(Field(value_[key], path_ + "." + key))
@@ -235,9 +236,12 @@ void add_group(const Field& field, Workload& workload, Random& random) {
     field["name"].reject("unique");
   }
   const Field scene = field["scene"];
-  scene.check_keys({"kind", "bodies"});
+  scene.check_keys({"kind", "bodies", "match"});
   const Names kinds = {"field", "pile", "chains", "maze", "empty"};
   group.scene_kind = std::data(kinds)[scene["kind"].get_choice(kinds)];
+  if (const auto match = scene.find_field("match")) {
+    group.match_document = match->format_json();
+  }
   parse_commands(field, group);
   parse_audience(field, workload, group);
   if (const auto link = field.find_field("link")) {

@@ -31,6 +31,8 @@ struct ClientLink {
 struct ArenaGroup {
   std::string name;
   std::string scene_kind;
+  /// The `match` of the scene document, as JSON. Empty for an arena without rules.
+  std::string match_document;
   double commands_per_s = 0;
   /// Weights, indexed by CommandKind.
   std::array<double, 4> command_mix{1, 0, 0, 0};

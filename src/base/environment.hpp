@@ -18,6 +18,8 @@ struct Metrics;
 
 /// One TCP connection. Never reused within an Environment.
 using StreamId = StrongId<struct StreamIdTag, uint64_t>;
+/// The IPv4 address of a client, or the first 64 bits of its IPv6 address. A school has few.
+using ClientNetworkId = StrongId<struct ClientNetworkIdTag, uint64_t>;
 
 inline constexpr size_t kRuntimeMemoryBytes = size_t{128} << 10;
 
@@ -170,6 +172,11 @@ class Environment {
   virtual size_t write(StreamId stream_id, std::span<const ByteView> buffers) = 0;
   /// Announces writes, so that the cache misses of these streams overlap.
   virtual void prefetch_writes(std::span<const StreamId> /*stream_ids*/) {}
+  /// Until end_write_batch(), write() may accept its bytes and make the system call later, so that
+  /// the caller's code and the kernel's each stay in the CPU's caches. Both calls belong to one
+  /// callback of the loop.
+  virtual void begin_write_batch() {}
+  virtual void end_write_batch() {}
   /// Closes the stream; bytes that write() accepted are still sent.
   virtual void close(StreamId stream_id) = 0;
   /// Delivers the stream's later events to `handler`.
@@ -181,9 +188,13 @@ class Environment {
   /// string if it has none.
   [[nodiscard]] virtual std::string get_peer_name(StreamId stream_id) = 0;
   [[nodiscard]] virtual SegmentCounts get_segment_counts(StreamId /*stream_id*/) { return {}; }
-  /// Leaves at least `interval` between two accepts on an address. Further clients wait in the
-  /// kernel.
+  /// Leaves at least `interval` between two accepts on an address. Further clients wait.
   virtual void set_accept_interval(Duration /*interval*/) {}
+  /// Returns 0 if the stream has ended or the environment has no addresses.
+  [[nodiscard]] virtual ClientNetworkId get_client_network(StreamId /*stream_id*/) { return {}; }
+  /// Lets clients from that network go first while clients wait for a TLS handshake or for the
+  /// accept interval, on all loops of the process.
+  virtual void prioritize_network(ClientNetworkId /*network_id*/) {}
 
   /// Runs `task` on this loop's thread, in posting order.
   virtual void post(Task task) = 0;

@@ -89,6 +89,11 @@ Result<void> validate_cluster_table(const NodeConfig& config) {
   if (cluster.replication_factor != 3 && cluster.replication_factor != 5) {
     return reject_value("cluster.replication_factor", cluster.replication_factor, "must be 3 or 5");
   }
+  // Partitions are never removed, and the smallest cluster must be able to host them all.
+  if (constexpr uint32_t kCountMax = 512; cluster.partition_count_min > kCountMax) {
+    return reject_value("cluster.partition_count_min", cluster.partition_count_min,
+                        fmt::format("must be at most {}", kCountMax));
+  }
   if (cluster.controllers.size() != 3 && cluster.controllers.size() != 5) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cluster.controllers has {} entries, but must have 3 or 5",

@@ -41,6 +41,10 @@ struct ClusterConfig {
   std::vector<ControllerConfig> controllers;
   /// Members of each partition: 3 or 5.
   uint32_t replication_factor = 3;
+  /// An arena never leaves its partition, so this many partitions let existing arenas spread over
+  /// a quarter as many sequencers. 0 by default, because each partition with an awake arena costs
+  /// CPU time (journal/growth.md). Set it before arenas are created, if the cluster will grow.
+  uint32_t partition_count_min = 0;
   /// The PEM certificates of the cluster's CA. If set, links between nodes use mutual TLS.
   std::string ca_file;
   /// Separates the nodes of a copy from those of its original, which have the same `id`.
@@ -121,7 +125,9 @@ struct ObjectStoreConfig {
   std::string credentials_file;
   /// PEM certificates that replace the system's.
   std::string ca_file;
-  /// Allows "http://" for a host that is not loopback. Off, because packs have students' names.
+  /// Allows "http://" for a host that is not loopback, so that the store needs no certificate. Off,
+  /// because packs have students' names. Turn it on only if the network to the store is private or
+  /// encrypted below HTTP. See journal/object-store.md.
   bool is_network_trusted = false;
   /// An archived arena stays on the disks for this long after its last change.
   uint32_t local_period_s = 8 * 24 * 3600;

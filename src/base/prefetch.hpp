@@ -27,8 +27,10 @@ inline constexpr size_t kCacheLineSize = 64;
 /// The hardware prefetcher takes over in a longer array.
 inline constexpr size_t kPrefetchedSizeMax = 8192;
 
+/// Requests the line for the L2 cache. After bursts of requests for the L1 cache, which tracks far
+/// fewer misses, many lines were still absent (journal/engine-speed.md).
 [[gnu::always_inline]] inline void prefetch_line(const void* address) {
-  __builtin_prefetch(address);
+  __builtin_prefetch(address, /*rw=*/0, /*locality=*/2);
   // GCC deletes calls of a function whose only effects are prefetches.
   asm volatile("");
 }

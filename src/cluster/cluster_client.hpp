@@ -26,6 +26,7 @@ class ClusterObserver {
   virtual ~ClusterObserver() = default;
 
   virtual void on_map_changed() {}
+  virtual void on_controller_hosts_changed() {}
   /// The sequencers hold another cluster history than before, or were rolled back. Nothing that was
   /// derived from the previous history is valid, even if its ids and terms recur. Never called on a
   /// sequencer.
@@ -65,9 +66,13 @@ class ClusterClient final : private PeerHandler, private Poller {
   void raise_version(uint32_t version);
   /// Empty until the first map arrives. Nodes and partitions are in ascending order of id.
   [[nodiscard]] const pb::ClusterMap& get_map() const { return map_; }
+  /// Includes the leaving hosts.
   [[nodiscard]] const std::vector<ControllerAddress>& get_controllers() const {
     return links_.get_controllers();
   }
+  [[nodiscard]] const ControllerHostList& get_controller_hosts() const { return hosts_; }
+  /// Ignores a list that is older than this node's, or of another history.
+  void adopt_controller_hosts(const pb::ControllerHosts& list);
   /// Returns the controller hosts and the sequencers in the map.
   [[nodiscard]] std::set<NodeId> get_sequencer_ids() const;
   /// Says that the controller has no leader, and which of its hosts this node does not reach.
@@ -125,6 +130,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Asks the controller to apply `action`. On success, get_map() shows the effect. `callback` may
   /// run during the call.
   void send_node_request(NodeId node_id, pb::NodeAction action, NodeRequestCallback callback);
+  void send_controller_replacement(NodeId node_id, NodeId replacement_id,
+                                   NodeRequestCallback callback);
   /// As send_node_request(), for a sequencer.
   void send_key_change(const pb::KeyChange& change, NodeRequestCallback callback);
   /// Succeeds once a majority has confirmed the controller's leader, whose earlier maps have then
@@ -173,6 +180,10 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Returns false if `message` is of another history than this node, which it may change.
   bool admit_message(NodeId node_id, const pb::ClusterMessage& message);
   void leave_history();
+  /// Returns the message without a body.
+  [[nodiscard]] pb::ClusterMessage make_greeting() const;
+  void receive_greeting(NodeId node_id, const pb::ClusterMessage& message);
+  void handle_hosts_change();
   /// Drops the leaders, the links and what the observers derived from the sequencers' data.
   void discard_derived_state();
   void record_process_start(NodeId node_id, const pb::LeaderAnnouncement& announcement);
@@ -221,6 +232,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   std::map<NodeId, pb::ClusterMap> delta_bases_;
   MapSender map_sender_{network_, map_};
   MapOffers map_offers_{map_};
+  ControllerHostList hosts_;
   LinkPlanner links_;
   /// The newest map of an announced leader whose maps precede `map_`, while it is being confirmed.
   std::optional<pb::ClusterMap> unconfirmed_map_;
@@ -243,6 +255,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   ControllerRequests requests_{environment_, network_};
   pb::NodeLoad load_;
   Instant next_report_time_{};
+  /// An idle node sends every second report, unless it has news.
+  bool can_omit_report_ = false;
   ProcessLoadMeter load_meter_;
 };
 

@@ -112,7 +112,9 @@ void ClusterClient::install_delta(pb::ClusterMap&& delta) {
 
 void ClusterClient::handle_map_change() {
   map_time_ = environment_.get_time();
+  can_omit_report_ &= !map_.requests_reports();
   raise_version(map_.cluster_version());
+  adopt_controller_hosts(map_.controller_hosts());
   if (const auto controller = leaders_.find(kControllerPartitionId); controller != leaders_.end()) {
     retain_map_state(controller->second.term);
   }

@@ -42,7 +42,8 @@ Instant HealthMonitor::poll() {
   if (now < stall_meter_.get_deadline()) {
     return stall_meter_.get_deadline();
   }
-  if (stall_meter_.add_probe(now, environment_.get_thread_times()) >= kOutageDurationMin) {
+  if (stall_meter_.add_probe(now, environment_.get_thread_times(), network_.is_idle()) >=
+      kOutageDurationMin) {
     outages_.add_outage(now);
   }
   if (now >= next_link_check_time_) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/hash.hpp"
+#include "base/random.hpp"
 #include "cluster/map_delta.hpp"
 
 namespace tickarena {
@@ -36,6 +38,17 @@ void visit_members(const pb::PartitionEntry& partition, Visitor visit) {
   }
 }
 
+/// Covers all that decides the nodes' positions on the rings.
+uint64_t hash_ring_order(const pb::ClusterMap& map) {
+  uint64_t digest = 0;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    const pb::NodeDescription& description = node.description();
+    digest = hash_bytes(description.zone(),
+                        mix_bits(digest + description.node_id()) + description.role());
+  }
+  return digest;
+}
+
 }  // namespace
 
 LinkPlanner::LinkPlanner(Environment& environment, PeerNetwork& network,
@@ -44,11 +57,38 @@ LinkPlanner::LinkPlanner(Environment& environment, PeerNetwork& network,
     : environment_(environment),
       network_(network),
       own_(own),
-      controllers_(std::move(controllers)),
+      configured_controllers_(std::move(controllers)),
       map_(map) {
   for (const ControllerAddress& controller : controllers_) {
     if (should_dial(controller.node_id, pb::NODE_ROLE_SEQUENCER)) {
       network_.connect(controller.node_id, controller.peer_address);
+    }
+  }
+}
+
+void LinkPlanner::set_controllers(std::vector<ControllerAddress> controllers) {
+  for (const ControllerAddress& former : std::exchange(controllers_, std::move(controllers))) {
+    network_.stop_connecting(former.node_id);
+  }
+  apply_map();
+  // A host with another list may not dial this node.
+  for (const ControllerAddress& controller : controllers_) {
+    network_.connect(controller.node_id, controller.peer_address);
+  }
+}
+
+void LinkPlanner::dial_configured_controllers() {
+  // No host dials this one if it was replaced while it was down.
+  if (map_.nodes().empty() && environment_.get_time() >= start_time_ + kDialTimeout) {
+    for (const ControllerAddress& controller : controllers_) {
+      network_.connect(controller.node_id, controller.peer_address);
+    }
+  }
+  for (const auto& [node_id, peer_address] : configured_controllers_) {
+    if (!is_controller(node_id) && !leases_.contains(node_id) &&
+        std::ranges::count(dense_ids_, node_id) == 0) {
+      has_controller_ ? network_.stop_connecting(node_id)
+                      : network_.connect(node_id, peer_address, /*is_peer_down=*/true);
     }
   }
 }
@@ -67,9 +107,12 @@ bool LinkPlanner::should_dial(NodeId node_id, pb::NodeRole role) const {
 }
 
 void LinkPlanner::apply_map() {
+  const uint64_t ring_digest = hash_ring_order(map_);
+  const bool has_same_nodes = std::exchange(ring_digest_, ring_digest) == ring_digest;
   for (const auto role : {pb::NODE_ROLE_SEQUENCER, pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_SIMULATOR,
                           pb::NODE_ROLE_ROUTER}) {
-    neighborhoods_.at(role).update(map_, role);
+    Neighborhoods& neighborhoods = neighborhoods_.at(role);
+    has_same_nodes ? neighborhoods.update_partitions(map_) : neighborhoods.update(map_, role);
   }
   std::vector<NodeId> controller_ids;
   if (map_.is_sparse()) {
@@ -79,7 +122,7 @@ void LinkPlanner::apply_map() {
   std::vector<NodeId> sequencer_ids = neighborhoods_.at(pb::NODE_ROLE_SEQUENCER).get_node_ids();
   std::ranges::sort(sequencer_ids);
   network_.set_relays(std::move(sequencer_ids), std::move(controller_ids));
-  network_.set_closes_unused_links(map_.is_sparse());
+  network_.set_sparse(map_.is_sparse());
   for (const NodeId node_id : std::exchange(dense_ids_, {})) {
     network_.stop_connecting(node_id);
   }
@@ -88,7 +131,9 @@ void LinkPlanner::apply_map() {
     return;
   }
   for (const auto& [node_id, lease] : std::exchange(leases_, {})) {
-    network_.stop_connecting(node_id);
+    if (!is_controller(node_id)) {
+      network_.stop_connecting(node_id);
+    }
   }
   partition_end_times_.clear();
   connect_dense_nodes(map_);
@@ -164,15 +209,22 @@ void LinkPlanner::lease_nearest(pb::NodeRole role, double position, size_t count
     const bool is_full =
         is_placement_target &&
         node.load().replica_core_count() > kUsableUtilizationMax * node.load().core_count();
+    // An idle node does not react to a slow peer with further links.
+    const bool answers =
+        network_.is_idle() ? network_.is_connected(node_id) : network_.is_responsive(node_id);
     const bool is_usable = !node.is_draining() && !is_full &&
                            node.eviction().reason() == pb::EVICTION_REASON_NONE &&
-                           (network_.is_responsive(node_id) || !expects_link(node));
+                           (answers || !expects_link(node));
     usable_count += is_usable ? 1 : 0;
     return usable_count < count && ++leased_count < count + kSubstituteCountMax;
   });
 }
 
 void LinkPlanner::lease_standing_links() {
+  // While a new cluster's nodes register, the nearest ones change with each map.
+  if (map_.partitions().empty() && map_.pending_partitions().empty()) {
+    return;
+  }
   const NodeId own_id{own_.node_id()};
   if (own_.role() == pb::NODE_ROLE_ROUTER) {
     lease_nearest(pb::NODE_ROLE_SIMULATOR, neighborhoods_.at(own_.role()).get_position(own_id),
@@ -206,6 +258,7 @@ void LinkPlanner::lease_standing_links() {
 
 void LinkPlanner::renew_leases(bool has_controller) {
   has_controller_ = has_controller;
+  dial_configured_controllers();
   if (!map_.is_sparse()) {
     return;
   }

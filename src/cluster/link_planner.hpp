@@ -5,17 +5,12 @@
 #include <string>
 #include <vector>
 
+#include "cluster/controller_hosts.hpp"
 #include "cluster/neighborhood.hpp"
 #include "net/peer_network.hpp"
 #include "proto/cluster.pb.h"
 
 namespace tickarena {
-
-/// A sequencer node that hosts the controller's log.
-struct ControllerAddress {
-  NodeId node_id;
-  std::string peer_address;
-};
 
 /// Decides which peers a node dials (journal/level-control-plane.md).
 ///
@@ -31,6 +26,9 @@ class LinkPlanner {
   LinkPlanner(Environment& environment, PeerNetwork& network, const pb::NodeDescription& own,
               std::vector<ControllerAddress> controllers, const pb::ClusterMap& map);
 
+  /// The configured hosts that `controllers` lacks are then dialed only while the controller has no
+  /// leader, in case they have begun another history.
+  void set_controllers(std::vector<ControllerAddress> controllers);
   /// Call it after each change of the map.
   void apply_map();
   /// Call it periodically. Only with `has_controller` does the map show which nodes are down.
@@ -70,6 +68,7 @@ class LinkPlanner {
   /// Leases the nodes of `role` by distance from `position`, until `count` of them are usable.
   void lease_nearest(pb::NodeRole role, double position, size_t count);
   void lease_standing_links();
+  void dial_configured_controllers();
   /// Returns the live nodes, other than this one, for which expects_link() holds.
   [[nodiscard]] std::vector<const pb::NodeEntry*> list_expected_links() const;
   void dial_node(const pb::NodeEntry& node);
@@ -82,9 +81,12 @@ class LinkPlanner {
   Environment& environment_;
   PeerNetwork& network_;
   const pb::NodeDescription& own_;
-  std::vector<ControllerAddress> controllers_;
+  std::vector<ControllerAddress> configured_controllers_;
+  std::vector<ControllerAddress> controllers_ = configured_controllers_;
   const pb::ClusterMap& map_;
   std::array<Neighborhoods, pb::NodeRole_ARRAYSIZE> neighborhoods_;
+  uint64_t ring_digest_ = 0;
+  Instant start_time_ = environment_.get_time();
   bool has_controller_ = false;
   /// The nodes that are dialed for a dense map.
   std::vector<NodeId> dense_ids_;

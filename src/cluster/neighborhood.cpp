@@ -53,6 +53,11 @@ void Neighborhoods::update(const pb::ClusterMap& map, pb::NodeRole role) {
     }
     node_positions_ = {positions.begin(), positions.end()};
   }
+  update_partitions(map);
+}
+
+void Neighborhoods::update_partitions(const pb::ClusterMap& map) {
+  const auto node_count = static_cast<double>(node_ids_.size());
   partition_arcs_.clear();
   double total_weight = 0;
   for (const pb::PartitionEntry& partition : map.partitions()) {

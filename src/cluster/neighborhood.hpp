@@ -31,6 +31,8 @@ class Neighborhoods {
   /// Dead nodes keep their positions, so that a failure moves no other node's arenas.
   Neighborhoods(const pb::ClusterMap& map, pb::NodeRole role) { update(map, role); }
   void update(const pb::ClusterMap& map, pb::NodeRole role);
+  /// As update(), if no node's id, role or zone has changed.
+  void update_partitions(const pb::ClusterMap& map);
 
   /// Also true for a node or partition that the map did not have.
   [[nodiscard]] bool has_node(ArenaId arena_id, NodeId node_id) const;

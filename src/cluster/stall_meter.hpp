@@ -15,8 +15,9 @@ class StallMeter {
 
   [[nodiscard]] Instant get_deadline() const { return deadline_; }
   /// Call it once get_deadline() has passed. Returns the time for which the thread was suspended:
-  /// late, and neither running nor in a run queue.
-  Duration add_probe(Instant now, const ThreadTimes& times);
+  /// late, and neither running nor in a run queue. With `is_node_idle`, probes are rare even after
+  /// a stall, because no event waits and more wake-ups would add to a host's overload.
+  Duration add_probe(Instant now, const ThreadTimes& times, bool is_node_idle = false);
 
   /// See HealthReport.
   [[nodiscard]] float get_stall_share() const { return get_share(stalls_); }
@@ -35,6 +36,7 @@ class StallMeter {
   ThreadTimes times_;
   Samples stalls_;
   Samples suspensions_;
+  int follow_up_probe_count_ = 0;
 };
 
 }  // namespace tickarena

@@ -1,7 +1,9 @@
 #include "net/http_client.hpp"
 
 #include <map>
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "net/http_codec.hpp"
 #include "net/output_buffer.hpp"
@@ -13,6 +15,8 @@ constexpr uint32_t kResponseHeaderBytesMax = 32 << 10;
 
 struct Exchange {
   std::string address;
+  bool uses_tls = false;
+  bool is_keep_alive = false;
   Instant deadline;
   HttpClient::Callback callback;
   HttpClient::BodyObserver on_body;
@@ -21,6 +25,12 @@ struct Exchange {
   bool is_head_request = false;
   OutputBuffer output;
   HttpParser<HttpResponse> parser{kResponseHeaderBytesMax};
+};
+
+struct IdleStream {
+  StreamId stream_id;
+  std::string address;
+  bool uses_tls = false;
 };
 
 }  // namespace
@@ -40,25 +50,40 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
       });
       return;
     }
+    const bool is_keep_alive = has_header_token(request.headers, "Connection", "keep-alive");
+    const bool reuses_stream = is_keep_alive && idle_stream_ &&
+                               idle_stream_->address == url->address &&
+                               idle_stream_->uses_tls == url->uses_tls;
     const StreamId stream_id =
-        environment_.connect(url->address, {.uses_tls = url->uses_tls}, *this);
+        reuses_stream ? std::exchange(idle_stream_, std::nullopt).value().stream_id
+                      : environment_.connect(url->address, {.uses_tls = url->uses_tls}, *this);
     Exchange& exchange = exchanges_[stream_id];
     exchange.address = url->address;
+    exchange.uses_tls = url->uses_tls;
+    exchange.is_keep_alive = is_keep_alive && !request.read_body;
     exchange.deadline = environment_.get_time() + timeout;
     exchange.callback = std::move(callback);
     exchange.on_body = std::move(on_body);
     exchange.read_request_body = request.read_body;
     exchange.is_head_request = request.method == "HEAD";
     request.target.insert(0, url->target, 0, url->target.find_last_not_of('/') + 1);
-    request.headers.push_back({"Connection", "close"});
+    if (!is_keep_alive) {
+      request.headers.push_back({"Connection", "close"});
+    }
     append_http_request(exchange.output.get_tail(), request, url->address);
     deadlines_.emplace(exchange.deadline, stream_id);
+    if (reuses_stream) {
+      on_stream_writable(stream_id);
+    }
   }
 
  private:
   void on_stream_opened(StreamId stream_id) override { on_stream_writable(stream_id); }
 
   void on_stream_writable(StreamId stream_id) override {
+    if (is_idle(stream_id)) {
+      return;
+    }
     Exchange& exchange = exchanges_.at(stream_id);
     if (!exchange.output.flush(environment_, stream_id) || !exchange.read_request_body) {
       return;
@@ -86,6 +111,10 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
   }
 
   void on_stream_data(StreamId stream_id, ByteView data) override {
+    if (is_idle(stream_id)) {
+      close_idle_stream();
+      return;
+    }
     Exchange& exchange = exchanges_.at(stream_id);
     exchange.parser.add_input(data);
     Result<bool> is_complete = exchange.parser.parse_header();
@@ -96,7 +125,7 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
       }
     }
     if (is_complete.value_or(true)) {
-      environment_.close(stream_id);
+      release_stream(stream_id, exchange);
       finish_exchange(stream_id, is_complete.map([&](bool) {
         return std::move(exchange.parser.get_message());
       }));
@@ -104,6 +133,10 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
   }
 
   void on_stream_closed(StreamId stream_id, CloseReason /*reason*/) override {
+    if (is_idle(stream_id)) {
+      idle_stream_.reset();
+      return;
+    }
     Exchange& exchange = exchanges_.at(stream_id);
     if (exchange.parser.parse_end_of_stream()) {
       finish_exchange(stream_id, std::move(exchange.parser.get_message()));
@@ -130,6 +163,28 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
     return deadline;
   }
 
+  [[nodiscard]] bool is_idle(StreamId stream_id) const {
+    return idle_stream_ && idle_stream_->stream_id == stream_id;
+  }
+
+  void close_idle_stream() {
+    if (const std::optional<IdleStream> stream = std::exchange(idle_stream_, std::nullopt)) {
+      environment_.close(stream->stream_id);
+    }
+  }
+
+  /// Keeps the stream for the next request if both directions are at the end of a message.
+  void release_stream(StreamId stream_id, const Exchange& exchange) {
+    const HttpParser<HttpResponse>& parser = exchange.parser;
+    if (exchange.is_keep_alive && exchange.output.is_empty() && parser.is_complete() &&
+        parser.is_keep_alive() && parser.get_unparsed_input().empty()) {
+      close_idle_stream();
+      idle_stream_ = {stream_id, exchange.address, exchange.uses_tls};
+    } else {
+      environment_.close(stream_id);
+    }
+  }
+
   std::string format_cause(StreamId stream_id) {
     const std::string problem = environment_.get_connect_problem(stream_id);
     return problem.empty() ? "" : ": " + problem;
@@ -144,6 +199,7 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
   Environment& environment_;
   std::map<StreamId, Exchange> exchanges_;
   std::set<std::pair<Instant, StreamId>> deadlines_;
+  std::optional<IdleStream> idle_stream_;
 };
 
 HttpClient::HttpClient(Environment& environment)

@@ -9,7 +9,9 @@
 
 namespace tickarena {
 
-/// An HTTP/1.1 client that uses one stream per request.
+/// An HTTP/1.1 client that uses one stream per request, unless the request has the header
+/// "Connection: keep-alive". Such a request reuses the stream of the previous one, and fails with
+/// kUnavailable if the server closes that meanwhile, so its sender must be able to repeat it.
 class HttpClient {
  public:
   using Callback = std::function<void(Result<HttpResponse> response)>;

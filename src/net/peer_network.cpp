@@ -26,7 +26,19 @@ using peer_wire::FrameType;
 /// reads its pending input before it can conclude that a peer is silent.
 constexpr Duration kLinkCheckInterval = 50ms;
 constexpr int kSilentCheckCountMax = 40;
+/// For a link of a sparse network that has carried no data for kQuietCheckCount checks. Closing it
+/// frees no work, and on an overloaded host each reopening would add a handshake and a whole map.
+constexpr int kIdleSilentCheckCountMax = 120;
 constexpr int kChecksPerProbe = 10;
+/// A link is quiet after this many checks without a message, and a sparse network is idle after as
+/// many without data. All links of an idle network are quiet.
+constexpr int kQuietCheckCount = 100;
+/// For a quiet link of a sparse network.
+constexpr int kChecksPerQuietProbe = 20;
+/// Nothing waits for a quiet link, so only a probe that is unanswered for this long suggests a cut.
+constexpr int kQuietUnansweredCheckCount = 15;
+/// An idle network whose links are all open and answer runs this many checks as one.
+constexpr int kIdleCheckStep = 5;
 /// A link that is in use is also probed after this much silence.
 constexpr int kSilentChecksBeforeProbe = 3;
 constexpr int kUnresponsiveCheckCount = 10;
@@ -78,6 +90,10 @@ struct Link {
   int unanswered_check_count = 0;
   /// A message was sent or received after the last probe.
   bool is_in_use = false;
+  /// Since the last message, up to kQuietCheckCount.
+  int quiet_check_count = 0;
+  /// The same since the last data.
+  int idle_check_count = kQuietCheckCount;
   int unused_check_count = 0;
   /// As of the peer's last probe.
   bool is_unused_by_peer = false;
@@ -155,7 +171,8 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     }
   }
 
-  void set_closes_unused_links(bool closes) { closes_unused_links_ = closes; }
+  void set_sparse(bool is_sparse) { is_sparse_ = is_sparse; }
+  [[nodiscard]] bool is_idle() const { return is_sparse_ && idle_check_count_ >= kQuietCheckCount; }
 
   void stop_connecting(NodeId node_id) {
     if (const auto dialer = dialers_.find(node_id); dialer != dialers_.end()) {
@@ -293,8 +310,8 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   Instant poll() override {
     const Instant now = environment_.get_time();
     if (now >= next_check_time_) {
-      next_check_time_ = now + kLinkCheckInterval;
       check_links();
+      next_check_time_ = now + check_step_ * kLinkCheckInterval;
     }
     if (now >= next_dial_time_) {
       dial_peers(now);
@@ -304,21 +321,30 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   void check_links() {
-    ++check_count_;
+    check_count_ += check_step_;
+    idle_check_count_ = std::min(idle_check_count_ + check_step_, kQuietCheckCount);
     std::map<NodeId, PeerRelay::Symptom> symptoms;
     // Their hello has arrived on a direct stream.
     std::set<NodeId> answering_ids;
     for (auto& [stream_id, link] : links_) {
-      if (++link.silent_check_count > kSilentCheckCountMax) {
+      link.silent_check_count += check_step_;
+      link.quiet_check_count = std::min(link.quiet_check_count + check_step_, kQuietCheckCount);
+      link.idle_check_count = std::min(link.idle_check_count + check_step_, kQuietCheckCount);
+      const bool is_idle_link = is_sparse_ && link.state == Link::State::kOpen &&
+                                link.idle_check_count >= kQuietCheckCount;
+      if (link.silent_check_count >
+          (is_idle_link ? kIdleSilentCheckCountMax : kSilentCheckCountMax)) {
         record_coverage("peer.silence_timeout");
         fail_link(link, "the peer is silent");
       } else if (link.state == Link::State::kOpen) {
-        if (link.awaits_input && link.silent_check_count > kSilentChecksBeforeProbe) {
+        if (link.awaits_input && link.silent_check_count > kSilentChecksBeforeProbe &&
+            (!is_quiet(link) || link.unanswered_check_count >= kQuietUnansweredCheckCount)) {
           symptoms[link.node_id] = PeerRelay::Symptom::kSilentLink;
         }
         probe_link_if_due(link);
         close_link_if_unused(link);
-      } else if (link.state == Link::State::kAwaitingProbeReply && !link.is_relayed) {
+      } else if (!link.is_relayed &&
+                 (link.state == Link::State::kAwaitingProbeReply || is_slow_first_dial(link))) {
         answering_ids.insert(link.node_id);
       }
     }
@@ -336,20 +362,43 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       }
     }
     relay_.check_peers(symptoms, environment_.get_time());
+    check_step_ = is_idle() && symptoms.empty() && answering_ids.empty() ? kIdleCheckStep : 1;
   }
 
-  static void record_use(Link& link, Channel channel) {
-    link.is_in_use = true;
-    if (is_data_channel(channel)) {
-      link.unused_check_count = 0;
+  /// The peer's kernel has accepted the stream, so an idle node expects a slow peer, not a cut.
+  [[nodiscard]] bool is_slow_first_dial(const Link& link) const {
+    return is_idle() && link.is_dialed && link.state == Link::State::kAwaitingHello &&
+           dialers_.at(link.node_id).retry_delay == kRetryDelayMin;
+  }
+
+  [[nodiscard]] bool is_quiet(const Link& link) const {
+    return is_idle() || link.quiet_check_count >= kQuietCheckCount;
+  }
+
+  [[nodiscard]] int get_checks_per_probe(const Link& link) const {
+    return is_sparse_ && is_quiet(link) ? kChecksPerQuietProbe : kChecksPerProbe;
+  }
+
+  void record_use(Link& link, Channel channel) {
+    // The log has a failure detector of its own, and its idle heartbeats would each cause a probe.
+    if (!is_sparse_ || channel != Channel::kConsensus) {
+      link.is_in_use = true;
+      link.quiet_check_count = 0;
+    }
+    if (!is_data_channel(channel)) {
+      return;
+    }
+    link.unused_check_count = link.idle_check_count = idle_check_count_ = 0;
+    if (std::exchange(check_step_, 1) != 1) {
+      next_check_time_ = std::min(next_check_time_, environment_.get_time() + kLinkCheckInterval);
     }
   }
 
   void close_link_if_unused(Link& link) {
-    if (!closes_unused_links_) {
+    if (!is_sparse_) {
       link.unused_check_count = 0;
     } else if (link.unused_check_count < kUnusedCheckCount) {
-      ++link.unused_check_count;
+      link.unused_check_count += check_step_;
     } else if (link.is_unused_by_peer && !link.has_failed) {
       record_coverage("peer.unused_link_closed");
       close_link(link);
@@ -357,14 +406,17 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   void probe_link_if_due(Link& link) {
-    if ((check_count_ + link.node_id.value) % kChecksPerProbe == 0 ||
-        (link.is_in_use && link.silent_check_count >= kSilentChecksBeforeProbe)) {
+    if (link.unanswered_check_count > 0) {
+      link.unanswered_check_count += check_step_;
+    }
+    if (std::cmp_less((check_count_ + link.node_id.value) % get_checks_per_probe(link),
+                      check_step_) ||
+        (link.is_in_use && !is_quiet(link) &&
+         link.silent_check_count >= kSilentChecksBeforeProbe)) {
       link.is_in_use = false;
       link.awaits_input = true;
+      link.unanswered_check_count = std::max(link.unanswered_check_count, 1);
       send_clock_reading(link, FrameType::kProbe, {});
-    }
-    if (link.awaits_input || link.unanswered_check_count > 0) {
-      ++link.unanswered_check_count;
     }
   }
 
@@ -546,9 +598,10 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       deliver_link_message(link, frame.channel, frame.payload);
     } else if (is_open && frame.type == FrameType::kBulkPart &&
                link.partial_bulk_message.size() < kMessageBytesMax) {
-      link.unused_check_count = 0;
+      record_use(link, Channel{frame.channel});
       link.partial_bulk_message.append(frame.payload);
     } else if (is_open && frame.type == FrameType::kBulkEnd) {
+      record_use(link, Channel{frame.channel});
       const Bytes message = std::exchange(link.partial_bulk_message, {}).append(frame.payload);
       deliver_link_message(link, frame.channel, message);
     } else {
@@ -710,8 +763,12 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   std::map<NodeId, Dialer> dialers_;
   /// Messages from this node to itself.
   Bytes local_frames_;
-  bool closes_unused_links_ = false;
+  bool is_sparse_ = false;
   uint64_t check_count_ = 0;
+  /// The number of checks that the next one counts as.
+  int check_step_ = 1;
+  /// Since the last data on any link, up to kQuietCheckCount.
+  int idle_check_count_ = kQuietCheckCount;
   Instant next_check_time_{};
   Instant next_dial_time_ = kNever;
   Instant next_warning_time_{};
@@ -741,8 +798,12 @@ ClusterVersion PeerNetwork::get_version(NodeId node_id) const {
   return link == nullptr ? 0 : link->version;
 }
 
-void PeerNetwork::set_closes_unused_links(bool closes) {
-  implementation_->set_closes_unused_links(closes);
+void PeerNetwork::set_sparse(bool is_sparse) {
+  implementation_->set_sparse(is_sparse);
+}
+
+bool PeerNetwork::is_idle() const {
+  return implementation_->is_idle();
 }
 
 void PeerNetwork::stop_connecting(NodeId node_id) {

@@ -25,6 +25,8 @@ enum class Channel : uint8_t {
   kFrame = 9,       ///< Frames and snapshots, to a router from a simulator or another router.
   kOperator = 10,   ///< Log status and forced recovery, between the CLI and a sequencer.
   kDirectory = 11,  ///< Responses to a sequencer's requests on kArena.
+  /// StudentNetwork: from a gateway through a sequencer to routers.
+  kStudentNetwork = 12,
 };
 
 /// Messages are ordered within a lane only.
@@ -81,9 +83,13 @@ class PeerNetwork {
   void connect(NodeId node_id, const std::string& address, bool is_peer_down = false);
   /// Undoes connect(). An open link stays open.
   void stop_connecting(NodeId node_id);
-  /// If both ends set this, a link closes after 5 s in which neither dials the other and it carries
-  /// only kCluster, kController and kConsensus.
-  void set_closes_unused_links(bool closes);
+  /// For a large cluster. If both ends set this, a link closes after 5 s in which neither dials the
+  /// other and it carries no data: only kCluster, kController and kConsensus. Links without
+  /// messages are probed half as often, those without data may be silent for 6 s, and the node can
+  /// become idle.
+  void set_sparse(bool is_sparse);
+  /// Returns true if the network is sparse, and no link has carried data for 5 s.
+  [[nodiscard]] bool is_idle() const;
 
   /// Names the nodes through which links may pass, the local one included if it is one of them.
   /// This node opens tunnels only through `probed_ids`, unless that is empty.

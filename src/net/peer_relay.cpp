@@ -24,6 +24,11 @@ constexpr size_t kNoLinkChecksPerProbe = 5;
 /// So is a silent peer, after this many rounds.
 constexpr size_t kFastRoundCount = 4;
 constexpr size_t kRelaysPerProbeRound = 2;
+/// The back-off starts at the minimum and doubles with each tunnel, until none has opened for
+/// kBackoffDuration. With the maximum, a tunnel still opens before the silent link times out.
+constexpr size_t kBackoffCheckCountMin = 4;
+constexpr size_t kBackoffCheckCountMax = 16;
+constexpr Duration kBackoffDuration = 60s;
 
 }  // namespace
 
@@ -37,6 +42,8 @@ bool PeerRelay::allows_tunnel(NodeId peer_id) const {
 
 void PeerRelay::check_peers(const std::map<NodeId, Symptom>& symptoms, Instant now) {
   ++check_count_;
+  check_time_ = now;
+  std::erase_if(backoffs_, [&](const auto& entry) { return now >= entry.second.end_time; });
   std::erase_if(suspects_, [&](const auto& entry) { return !symptoms.contains(entry.first); });
   for (const auto& [peer_id, symptom] : symptoms) {
     if (!allows_tunnel(peer_id)) {
@@ -46,13 +53,15 @@ void PeerRelay::check_peers(const std::map<NodeId, Symptom>& symptoms, Instant n
     const bool has_link = symptom == Symptom::kSilentLink;
     const size_t checks_per_probe =
         has_link && suspect.round_count < kFastRoundCount ? 1 : kNoLinkChecksPerProbe;
+    const auto backoff = backoffs_.find(peer_id);
+    const size_t backoff_count = backoff == backoffs_.end() ? 0 : backoff->second.check_count;
     ++suspect.check_count;
     if (!suspect.answering_relay_id) {
       if (suspect.check_count % checks_per_probe == 0) {
         send_probes(peer_id, ++suspect.round_count);
       }
     } else if (suspect.check_count >=
-               (has_link ? kSilentLinkGraceCheckCount : kNoLinkGraceCheckCount) +
+               (has_link ? kSilentLinkGraceCheckCount + backoff_count : kNoLinkGraceCheckCount) +
                    kGraceRoundTripCount * suspect.round_trip_check_count) {
       if (tunnel_budget_.try_consume(now)) {
         open_tunnel({*suspect.answering_relay_id, peer_id});
@@ -73,7 +82,14 @@ void PeerRelay::send_probes(NodeId peer_id, size_t round) {
   }
 }
 
+void PeerRelay::extend_backoff(NodeId peer_id) {
+  Backoff& backoff = backoffs_[peer_id];
+  backoff = {std::clamp(2 * backoff.check_count, kBackoffCheckCountMin, kBackoffCheckCountMax),
+             check_time_ + kBackoffDuration};
+}
+
 void PeerRelay::open_tunnel(Route route) {
+  extend_backoff(route.peer_id);
   const StreamId tunnel_id{random_.draw() | kTunnelIdFlag};
   tunnels_[tunnel_id] = {.route = route, .is_opening = true};
   send_packet(route, {PacketType::kOpen, tunnel_id});
@@ -91,6 +107,8 @@ void PeerRelay::accept_tunnel(Route route, StreamId tunnel_id) {
       return;
     }
     end_tunnel(own_tunnel->first);
+  } else {
+    extend_backoff(route.peer_id);
   }
   suspects_.erase(route.peer_id);
   if (tunnels_.try_emplace(tunnel_id, Tunnel{route}).second) {

@@ -91,6 +91,14 @@ class PeerRelay {
     size_t round_trip_check_count = 0;
   };
 
+  /// Follows each tunnel to a peer, because a path with jitter looks like a series of short cuts.
+  struct Backoff {
+    /// Added to the grace period of a silent link.
+    size_t check_count = 0;
+    Instant end_time;
+  };
+
+  void extend_backoff(NodeId peer_id);
   [[nodiscard]] bool is_relay(NodeId node_id) const;
   [[nodiscard]] bool allows_tunnel(NodeId peer_id) const;
   void send_probes(NodeId peer_id, size_t round);
@@ -116,7 +124,9 @@ class PeerRelay {
   /// Both ends use the same random id.
   std::map<StreamId, Tunnel> tunnels_;
   std::map<NodeId, Suspect> suspects_;
+  std::map<NodeId, Backoff> backoffs_;
   uint64_t check_count_ = 0;
+  Instant check_time_{};
 };
 
 }  // namespace tickarena

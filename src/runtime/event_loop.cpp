@@ -10,13 +10,14 @@
 namespace tickarena {
 
 EventLoop::EventLoop(const RuntimeOptions& options, const TlsContext& tls_context,
-                     NameResolver& resolver, TaskQueues& task_queues, FileSystem* file_system)
+                     NameResolver& resolver, PriorityNetworks& priority_networks,
+                     TaskQueues& task_queues, FileSystem* file_system)
     : input_poll_interval_(options.input_poll_interval),
       task_queues_(task_queues),
       file_system_(file_system),
       runtime_memory_(options.runtime_memory),
       reactor_([this](Duration lag) { metrics_.event_loop_lag.record(lag); }),
-      streams_(reactor_, tls_context, resolver, options) {}
+      streams_(reactor_, tls_context, resolver, priority_networks, options) {}
 
 bool EventLoop::run(const std::function<bool()>& is_done, Instant deadline) {
   if (!is_stopped_) {

@@ -6,6 +6,7 @@
 #include "base/metrics.hpp"
 #include "runtime/kernel_counters.hpp"
 #include "runtime/socket_streams.hpp"
+#include "runtime/socket_support.hpp"
 #include "runtime/task_pool.hpp"
 
 namespace tickarena {
@@ -16,7 +17,7 @@ class EventLoop final : public Environment {
  public:
   /// `file_system` may be null.
   EventLoop(const RuntimeOptions& options, const TlsContext& tls_context, NameResolver& resolver,
-            TaskQueues& task_queues, FileSystem* file_system);
+            PriorityNetworks& priority_networks, TaskQueues& task_queues, FileSystem* file_system);
 
   /// Runs on the calling thread until stop() or `deadline`, or until `is_done` (if not empty)
   /// returns true, in which case the result is true.
@@ -46,6 +47,8 @@ class EventLoop final : public Environment {
   void prefetch_writes(std::span<const StreamId> stream_ids) override {
     streams_.prefetch_writes(stream_ids);
   }
+  void begin_write_batch() override { streams_.begin_write_batch(); }
+  void end_write_batch() override { streams_.end_write_batch(); }
   void close(StreamId stream_id) override { streams_.close(stream_id); }
   void set_stream_handler(StreamId stream_id, StreamHandler& handler) override {
     streams_.set_handler(stream_id, handler);
@@ -63,6 +66,12 @@ class EventLoop final : public Environment {
     return streams_.get_connect_problem(stream_id);
   }
   void set_accept_interval(Duration interval) override { streams_.set_accept_interval(interval); }
+  ClientNetworkId get_client_network(StreamId stream_id) override {
+    return read_client_network(streams_.get_descriptor(stream_id));
+  }
+  void prioritize_network(ClientNetworkId network_id) override {
+    streams_.prioritize_network(network_id);
+  }
 
   void post(Task task) override { reactor_.post(std::move(task)); }
   void request_poll_at(Instant deadline) override { reactor_.wake_at(deadline); }

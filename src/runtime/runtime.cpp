@@ -53,8 +53,8 @@ class Runtime::Implementation {
       task_queues_.start_compute_threads();
     }
     while (loops_.size() < options.event_loop_count) {
-      loops_.push_back(std::make_unique<EventLoop>(options, *tls_context_, resolver_, task_queues_,
-                                                   file_system_.get()));
+      loops_.push_back(std::make_unique<EventLoop>(
+          options, *tls_context_, resolver_, priority_networks_, task_queues_, file_system_.get()));
     }
   }
 
@@ -98,6 +98,7 @@ class Runtime::Implementation {
   std::unique_ptr<FileSystem> file_system_;
   std::unique_ptr<PortAcceptor> port_acceptor_;
   NameResolver resolver_;
+  PriorityNetworks priority_networks_;
   TaskQueues task_queues_;
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::vector<std::jthread> threads_;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/prefetch.hpp"
-#include "runtime/descriptor_channel.hpp"
 #include "runtime/socket_support.hpp"
 
 namespace tickarena {
@@ -15,22 +14,22 @@ using asio::ip::tcp;
 constexpr size_t kInputBufferSize = 256 << 10;
 /// Plaintext that is encrypted per system call. It bounds what a blocked TLS stream holds.
 constexpr size_t kTlsChunkSize = 32 << 10;
+/// A batch delays its first write by the preparation of this many.
+constexpr size_t kBatchedWriteCountMax = 32;
+/// A larger write is not batched. It bounds what a blocked plain stream holds.
+constexpr size_t kBatchedWriteSizeMax = 8 << 10;
 /// A client that has waited this long in the backlog of a TLS or throttled listener is closed.
 /// Otherwise a backlog grows until each client times out during its handshake, and none succeeds.
 constexpr Duration kBacklogDelayMax = 1800ms;
 /// Clients' handshakes have a low priority until the backlog has lasted this long. Busy event loops
 /// would otherwise leave them so little time that a student is dropped from it again and again.
 constexpr Duration kLowPriorityBacklogDurationMax = 250ms;
-/// With this many handshake steps in progress, new connections stay in the kernel, where they cost
-/// nothing.
+/// With this many handshake steps in progress, new connections stay in their Listener.
 constexpr size_t kHandshakeStepCountMax = 16;
 /// With its first requests, a connection costs as much as a dozen writes. So a short iteration
 /// accepts one, and a long one accepts in proportion, or a busy loop would starve its backlog.
 constexpr Duration kTimePerAccept = 300us;
 constexpr int64_t kAcceptCountMax = 8;
-constexpr Duration kAcceptRetryDelay = 500ms;
-/// Shorter than the time for which a new PortAcceptor waits for channels.
-constexpr Duration kChannelRetryDelay = 20ms;
 /// For accepted streams. The caller of connect() has its own timeout.
 constexpr Duration kHandshakeTimeout = 10s;
 /// Handlers cannot count streams that are still in a handshake, so they have their own limit. At
@@ -63,12 +62,14 @@ size_t count_bytes(std::span<const ByteView> buffers) {
 }  // namespace
 
 SocketStreams::SocketStreams(Reactor& reactor, const TlsContext& tls_context,
-                             NameResolver& resolver, const RuntimeOptions& options)
+                             NameResolver& resolver, PriorityNetworks& priority_networks,
+                             const RuntimeOptions& options)
     : reactor_(reactor),
       tls_context_(tls_context),
       source_ip_address_(options.source_ip_address),
       shared_port_(options.shared_port),
       resolver_(resolver),
+      priority_networks_(priority_networks),
       input_buffer_(kInputBufferSize) {
   reactor.set_batch_observer(std::bind_front(&SocketStreams::prefetch_input, this));
 }
@@ -114,103 +115,78 @@ Result<void> SocketStreams::listen(const std::string& address, const StreamOptio
   }
   Result<std::vector<FileDescriptor>> sockets = open_listeners(resolver_, address, options);
   TICKARENA_RETURN_IF_ERROR(sockets);
+  const auto add_listener = [&]() -> Listener& {
+    return services_.emplace_back(reactor_, options, priority_networks_, handler).listener;
+  };
   for (FileDescriptor& socket : *sockets) {
-    if (!watch_listener(listeners_.emplace_back(options, handler), std::move(socket))) {
+    if (!add_listener().watch_socket(std::move(socket))) {
       return make_error(ErrorCode::kIoError, "cannot listen on address={}: out of memory", address);
     }
   }
   if (options.uses_tls && !shared_port_.address.empty()) {
-    Listener& listener = listeners_.emplace_back(options, handler);
-    listener.is_channel = true;
-    listener.next_accept_time = {};
+    add_listener().watch_channel(shared_port_);
   }
   return {};
 }
 
-bool SocketStreams::watch_listener(Listener& listener, FileDescriptor socket) {
-  listener.socket.emplace(reactor_, socket.release(), [&listener](Reactor::Events) {
-    if (listener.next_accept_time == kNever) {
-      listener.next_accept_time = {};
-    }
-  });
-  return listener.socket->select_events({.input = true, .is_edge_triggered = true});
-}
-
-int SocketStreams::receive_connection(Listener& listener) {
-  if (!listener.socket) {
-    FileDescriptor channel = open_channel(shared_port_.address, shared_port_.server_names);
-    if (!channel.is_open() || !watch_listener(listener, std::move(channel))) {
-      errno = EPIPE;
-      return -1;
-    }
-  }
-  const int socket = receive_descriptor(listener.socket->get_descriptor());
-  if (socket >= 0) {
-    apply_stream_options(socket, listener.options);
-  }
-  return socket;
-}
-
-bool SocketStreams::can_accept(const Listener& listener) const {
-  if (listener.options.uses_mutual_tls) {
+bool SocketStreams::has_handshake_room(const StreamOptions& options) const {
+  if (options.uses_mutual_tls) {
     return server_handshake_count_ < kServerHandshakeCountMax + kMutualHandshakeReserveCount;
   }
-  return !listener.options.uses_tls ||
-         (!has_handshake_backlog() && server_handshake_count_ < kServerHandshakeCountMax);
+  return !options.uses_tls || (handshake_step_count_ < kHandshakeStepCountMax &&
+                               server_handshake_count_ < kServerHandshakeCountMax);
 }
 
-bool SocketStreams::has_handshake_backlog() const {
-  return handshake_step_count_ >= kHandshakeStepCountMax;
+bool SocketStreams::is_rate_limited(const Service& service) const {
+  return service.listener.get_options().uses_tls || accept_interval_ > Duration::zero();
 }
 
-void SocketStreams::accept_connection(Listener& listener) {
-  const int socket = listener.is_channel ? receive_connection(listener)
-                                         : accept4(listener.socket->get_descriptor(), nullptr,
-                                                   nullptr, SOCK_CLOEXEC);
-  const SystemError error = socket < 0 ? get_last_system_error() : SystemError();
-  if (listener.is_channel && error == asio::error::broken_pipe) {
-    listener.socket.reset();
-    listener.next_accept_time = get_time() + kChannelRetryDelay;
-    return;
+Instant SocketStreams::get_start_time(const Service& service) const {
+  return !service.listener.is_empty() && has_handshake_room(service.listener.get_options())
+             ? service.next_start_time
+             : kNever;
+}
+
+void SocketStreams::start_connections(Service& service, int64_t count_max, Instant now) {
+  service.listener.fill_queue(now, is_rate_limited(service));
+  for (int64_t count = 0; count < count_max && get_start_time(service) <= now; ++count) {
+    start_connection(service, now);
+    if (service.listener.is_empty()) {
+      service.listener.fill_queue(now, is_rate_limited(service));
+    }
   }
-  if (listener.options.uses_tls) {
-    tls_backlog_since_ =
-        error == asio::error::would_block ? kNever : std::min(tls_backlog_since_, get_time());
-  }
-  if (error == asio::error::would_block) {
-    listener.next_accept_time = kNever;
-    return;
-  }
-  if (is_connection_failure(error)) {
-    return;
-  }
-  if (error) {
-    spdlog::warn("cannot accept a connection: {}", error.message());
-    listener.next_accept_time = get_time() + kAcceptRetryDelay;
-    return;
-  }
+}
+
+void SocketStreams::start_connection(Service& service, Instant now) {
+  Listener::Connection connection = service.listener.take_connection();
+  const StreamOptions& options = service.listener.get_options();
   // A wait behind stalled handshakes is no sign of an overload.
-  const bool was_at_limit = get_time() < handshake_limit_reached_at_ + kBacklogDelayMax;
-  const bool is_throttled = accept_interval_ > Duration::zero();
-  if ((listener.options.uses_tls || is_throttled) &&
-      is_handshake_futile(socket, was_at_limit ? kHandshakeTimeout : kBacklogDelayMax)) {
-    ::close(socket);
+  const bool was_at_limit = now < handshake_limit_reached_at_ + kBacklogDelayMax;
+  if (is_rate_limited(service) &&
+      is_handshake_futile(connection.socket.get(),
+                          was_at_limit ? kHandshakeTimeout : kBacklogDelayMax)) {
     return;
   }
-  if (is_throttled) {
-    listener.next_accept_time = get_time() + accept_interval_;
-  }
-  Stream& stream = add_stream(listener.handler);
+  service.next_start_time = now + accept_interval_;
+  Stream& stream = add_stream(service.handler);
   stream.is_accepted = true;
-  stream.read_size_max = listener.options.read_size_max;
-  stream.uses_mutual_tls = listener.options.uses_mutual_tls;
-  if (listener.options.uses_tls || stream.uses_mutual_tls) {
+  stream.has_overtaken = connection.has_overtaken;
+  stream.read_size_max = options.read_size_max;
+  stream.uses_mutual_tls = options.uses_mutual_tls;
+  if (options.uses_tls || stream.uses_mutual_tls) {
     stream.tls = stream.uses_mutual_tls ? tls_context_.make_mutual_session(/*is_server=*/true)
                                         : tls_context_.make_server_session();
     ++server_handshake_count_;
-    handshake_timeouts_.push_back({get_time() + kHandshakeTimeout, stream.id});
+    handshake_timeouts_.push_back({now + kHandshakeTimeout, stream.id});
   }
-  start_stream(stream, socket);
+  start_stream(stream, connection.socket.release());
+}
+
+bool SocketStreams::has_lasting_tls_backlog() const {
+  return std::ranges::any_of(services_, [now = get_time()](const Service& service) {
+    return service.listener.get_options().uses_tls &&
+           service.listener.get_backlog_start() <= now - kLowPriorityBacklogDurationMax;
+  });
 }
 
 StreamId SocketStreams::connect(const std::string& address, const StreamOptions& options,
@@ -299,9 +275,8 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
     }
   };
   // Handshakes that have begun go first.
-  const Instant order = stream.has_sent_handshake ? Instant{} : kNever;
-  const bool has_low_priority =
-      is_public && tls_backlog_since_ > get_time() - kLowPriorityBacklogDurationMax;
+  const Instant order = stream.has_sent_handshake || stream.has_overtaken ? Instant{} : kNever;
+  const bool has_low_priority = is_public && !stream.has_overtaken && !has_lasting_tls_backlog();
   tls_context_.run_handshake_step(has_low_priority, order, [this, step, finish_step] {
     if (const std::shared_ptr<TlsSession> session = step->session.lock()) {
       step->has_more = session->receive(step->input, step->plaintext, step->output);
@@ -314,12 +289,8 @@ Instant SocketStreams::poll() {
   const Instant now = get_time();
   const int64_t accept_count_max = std::clamp<int64_t>(
       (now - std::exchange(polled_at_, now)) / kTimePerAccept, 1, kAcceptCountMax);
-  for (Listener& listener : listeners_) {
-    for (int64_t count = 0;
-         count < accept_count_max && listener.next_accept_time <= now && can_accept(listener);
-         ++count) {
-      accept_connection(listener);
-    }
+  for (Service& service : services_) {
+    start_connections(service, accept_count_max, now);
   }
   Duration timeout_reduction{};
   if (server_handshake_count_ >= kServerHandshakeCountMax) {
@@ -330,10 +301,9 @@ Instant SocketStreams::poll() {
       expire_streams(handshake_timeouts_, now + timeout_reduction, false);
   Instant deadline =
       std::min(handshake_deadline - timeout_reduction, expire_streams(close_timeouts_, now, true));
-  for (const Listener& listener : listeners_) {
-    if (can_accept(listener)) {
-      deadline = std::min(deadline, listener.next_accept_time);
-    }
+  for (const Service& service : services_) {
+    deadline = std::min({deadline, get_start_time(service),
+                         service.listener.get_fill_time(is_rate_limited(service))});
   }
   return deadline;
 }
@@ -346,7 +316,7 @@ Instant SocketStreams::expire_streams(std::deque<Timeout>& timeouts, Instant now
       if (timeout.deadline > now) {
         return timeout.deadline;
       }
-      if (is_open && !stream->unsent_ciphertext.empty() && !stream->has_write_failed &&
+      if (is_open && !stream->unsent_output.empty() && !stream->has_write_failed &&
           stream->close_extension_count++ < kCloseExtensionCountMax) {
         timeouts.push_back({now + kCloseTimeout, timeout.stream_id});
       } else {
@@ -444,7 +414,7 @@ void SocketStreams::handle_tls_result(Stream& stream, const Result<bool>& has_mo
     connect_failure_ = {stream_id, has_more.error().message};
   }
   // A peer could otherwise request key updates without reading the replies.
-  const bool has_failed = !has_more || stream.unsent_ciphertext.size() > 2 * kTlsChunkSize;
+  const bool has_failed = !has_more || stream.unsent_output.size() > 2 * kTlsChunkSize;
   if (!stream.is_open && stream.tls->has_completed_handshake()) {
     stream.is_open = true;
     server_handshake_count_ -= stream.is_accepted ? 1 : 0;
@@ -488,10 +458,49 @@ size_t SocketStreams::write(StreamId stream_id, std::span<const ByteView> buffer
   if (stream == nullptr || stream->handler == nullptr || !stream->is_open) {
     return 0;
   }
-  const size_t size =
-      stream->tls ? send_encrypted(*stream, buffers) : send_buffers(*stream, buffers);
-  stream->is_writer_blocked |= size < count_bytes(buffers);
+  const size_t offered_size = count_bytes(buffers);
+  if (is_batching_writes_ && offered_size <= kBatchedWriteSizeMax &&
+      stream->unsent_output.empty()) {
+    add_batched_write(*stream, buffers);
+    return offered_size;
+  }
+  send_batched_writes();
+  size_t size = 0;
+  if (stream->unsent_output.empty()) {
+    size = stream->tls ? send_encrypted(*stream, buffers) : send_buffers(*stream, buffers);
+  }
+  stream->is_writer_blocked |= size < offered_size;
   return size;
+}
+
+void SocketStreams::add_batched_write(Stream& stream, std::span<const ByteView> buffers) {
+  const size_t offset = batched_output_.size();
+  plaintext_output_.clear();
+  for (const ByteView buffer : buffers) {
+    (stream.tls ? plaintext_output_ : batched_output_).append(buffer);
+  }
+  if (stream.tls) {
+    stream.tls->encrypt(plaintext_output_, batched_output_);
+  }
+  batched_writes_.push_back({&stream, batched_output_.size() - offset});
+  if (batched_writes_.size() == kBatchedWriteCountMax) {
+    send_batched_writes();
+  }
+}
+
+void SocketStreams::send_batched_writes() {
+  ByteView output = batched_output_;
+  for (const auto [stream, size] : batched_writes_) {
+    send_or_queue(*stream, output.substr(0, size));
+    output.remove_prefix(size);
+  }
+  batched_writes_.clear();
+  batched_output_.clear();
+}
+
+void SocketStreams::end_write_batch() {
+  send_batched_writes();
+  is_batching_writes_ = false;
 }
 
 size_t SocketStreams::send_buffers(Stream& stream, std::span<const ByteView> buffers) {
@@ -509,7 +518,7 @@ size_t SocketStreams::send_buffers(Stream& stream, std::span<const ByteView> buf
 size_t SocketStreams::send_encrypted(Stream& stream, std::span<const ByteView> buffers) {
   size_t accepted_size = 0;
   size_t offset = 0;
-  while (!buffers.empty() && stream.unsent_ciphertext.empty()) {
+  while (!buffers.empty() && stream.unsent_output.empty()) {
     // Small buffers share a record.
     plaintext_output_.clear();
     while (!buffers.empty() && plaintext_output_.size() < kTlsChunkSize) {
@@ -531,12 +540,17 @@ size_t SocketStreams::send_encrypted(Stream& stream, std::span<const ByteView> b
 
 /// Sends or queues `ciphertext_output_`, and clears it.
 void SocketStreams::send_ciphertext(Stream& stream) {
-  ByteView ciphertext = ciphertext_output_;
-  if (stream.unsent_ciphertext.empty() && !ciphertext.empty()) {
-    ciphertext.remove_prefix(send_buffers(stream, {&ciphertext, 1}));
-  }
-  stream.unsent_ciphertext.append(ciphertext);
+  send_or_queue(stream, ciphertext_output_);
   ciphertext_output_.clear();
+}
+
+void SocketStreams::send_or_queue(Stream& stream, ByteView output) {
+  if (stream.unsent_output.empty() && !output.empty()) {
+    output.remove_prefix(send_buffers(stream, {&output, 1}));
+  }
+  if (!output.empty()) {
+    stream.unsent_output.append(output);
+  }
 }
 
 void SocketStreams::resume_output(Stream& stream) {
@@ -547,17 +561,18 @@ void SocketStreams::resume_output(Stream& stream) {
     }
     return;
   }
-  ciphertext_output_ = stream.unsent_ciphertext;
-  Bytes().swap(stream.unsent_ciphertext);
-  send_ciphertext(stream);
+  Bytes output;
+  output.swap(stream.unsent_output);
+  send_or_queue(stream, output);
   if (stream.handler == nullptr) {
     finish_output(stream);
-  } else if (stream.unsent_ciphertext.empty() && std::exchange(stream.is_writer_blocked, false)) {
+  } else if (stream.unsent_output.empty() && std::exchange(stream.is_writer_blocked, false)) {
     stream.handler->on_stream_writable(stream.id);
   }
 }
 
 void SocketStreams::close(StreamId stream_id) {
+  send_batched_writes();
   Stream* stream = find_stream(stream_id);
   if (stream == nullptr || stream->handler == nullptr) {
     return;
@@ -579,7 +594,7 @@ void SocketStreams::close(StreamId stream_id) {
 }
 
 void SocketStreams::finish_output(Stream& stream) {
-  if (stream.unsent_ciphertext.empty()) {
+  if (stream.unsent_output.empty()) {
     ::shutdown(stream.socket->get_descriptor(), SHUT_WR);
   }
 }

@@ -7,8 +7,7 @@
 #include <optional>
 
 #include "base/environment.hpp"
-#include "runtime/reactor.hpp"
-#include "runtime/runtime.hpp"
+#include "runtime/listener.hpp"
 #include "runtime/tcp_dial.hpp"
 #include "runtime/tls.hpp"
 
@@ -20,7 +19,7 @@ namespace tickarena {
 class SocketStreams final : public Poller {
  public:
   SocketStreams(Reactor& reactor, const TlsContext& tls_context, NameResolver& resolver,
-                const RuntimeOptions& options);
+                PriorityNetworks& priority_networks, const RuntimeOptions& options);
 
   Result<void> listen(const std::string& address, const StreamOptions& options,
                       StreamHandler& handler);
@@ -28,6 +27,8 @@ class SocketStreams final : public Poller {
                    StreamHandler& handler);
   size_t write(StreamId stream_id, std::span<const ByteView> buffers);
   void prefetch_writes(std::span<const StreamId> stream_ids);
+  void begin_write_batch() { is_batching_writes_ = true; }
+  void end_write_batch();
   void close(StreamId stream_id);
   void set_handler(StreamId stream_id, StreamHandler& handler);
   void set_reading(StreamId stream_id, bool is_reading);
@@ -38,7 +39,9 @@ class SocketStreams final : public Poller {
     return stream != nullptr && stream->socket ? stream->socket->get_descriptor() : -1;
   }
   [[nodiscard]] std::string get_connect_problem(StreamId stream_id);
-  [[nodiscard]] bool has_handshake_backlog() const;
+  void prioritize_network(ClientNetworkId network_id) {
+    priority_networks_.add_network(network_id);
+  }
   void set_accept_interval(Duration interval) { accept_interval_ = interval; }
 
   /// Accepts a bounded number of connections, and enforces timeouts.
@@ -61,24 +64,28 @@ class SocketStreams final : public Poller {
     bool is_writer_blocked = false;
     bool has_write_failed = false;
     bool has_sent_handshake = false;
+    /// See Listener::Connection.
+    bool has_overtaken = false;
     uint8_t close_extension_count = 0;
     uint32_t read_size_max = UINT32_MAX;
     /// Shared with the handshake thread that advances it, during which the stream is not read.
     std::shared_ptr<TlsSession> tls;
-    Bytes unsent_ciphertext;
+    /// Accepted by write(), and encrypted if the stream uses TLS.
+    Bytes unsent_output;
     std::optional<Reactor::Socket> socket;
     /// Until a connect() has its `socket`.
     std::shared_ptr<TcpDial> dial;
   };
 
-  struct Listener {
-    StreamOptions options;
+  struct Service {
+    Service(Reactor& reactor, const StreamOptions& options, const PriorityNetworks& networks,
+            StreamHandler& stream_handler)
+        : listener(reactor, options, networks), handler(stream_handler) {}
+
+    Listener listener;
     StreamHandler& handler;
-    /// `socket` is a channel from the shared port's PortAcceptor, and is unset while there is none.
-    bool is_channel = false;
-    /// kNever while no connection is known to be pending.
-    Instant next_accept_time = kNever;
-    std::optional<Reactor::Socket> socket;
+    /// See set_accept_interval().
+    Instant next_start_time{};
   };
 
   struct Timeout {
@@ -86,15 +93,23 @@ class SocketStreams final : public Poller {
     StreamId stream_id;
   };
 
+  struct BatchedWrite {
+    Stream* stream;
+    size_t size;
+  };
+
   Stream* find_stream(StreamId stream_id);
   Stream& add_stream(StreamHandler& handler);
   void end_stream(Stream& stream, const SystemError& error);
 
-  bool watch_listener(Listener& listener, FileDescriptor socket);
-  /// As receive_descriptor(), but first opens the channel if necessary.
-  int receive_connection(Listener& listener);
-  [[nodiscard]] bool can_accept(const Listener& listener) const;
-  void accept_connection(Listener& listener);
+  [[nodiscard]] bool has_handshake_room(const StreamOptions& options) const;
+  /// Returns true if handshakes or the accept interval can make its clients wait for long.
+  [[nodiscard]] bool is_rate_limited(const Service& service) const;
+  [[nodiscard]] bool has_lasting_tls_backlog() const;
+  /// Returns when start_connection() may be called, or kNever.
+  [[nodiscard]] Instant get_start_time(const Service& service) const;
+  void start_connections(Service& service, int64_t count_max, Instant now);
+  void start_connection(Service& service, Instant now);
   void fail_connect(Stream& stream, std::string problem, const SystemError& error);
   void start_stream(Stream& stream, int descriptor);
   void start_handshake_step(Stream& stream, ByteView ciphertext);
@@ -115,7 +130,10 @@ class SocketStreams final : public Poller {
   void resume_output(Stream& stream);
   static size_t send_buffers(Stream& stream, std::span<const ByteView> buffers);
   size_t send_encrypted(Stream& stream, std::span<const ByteView> buffers);
+  void add_batched_write(Stream& stream, std::span<const ByteView> buffers);
+  void send_batched_writes();
   void send_ciphertext(Stream& stream);
+  static void send_or_queue(Stream& stream, ByteView output);
   static void finish_output(Stream& stream);
 
   /// Returns a completion handler that calls `callback(stream, results...)` if the stream exists.
@@ -127,15 +145,14 @@ class SocketStreams final : public Poller {
   const std::string source_ip_address_;
   const SharedPortOptions shared_port_;
   NameResolver& resolver_;
-  std::list<Listener> listeners_;
+  PriorityNetworks& priority_networks_;
+  std::list<Service> services_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Stream>> streams_;
   StreamId last_stream_id_;
   /// The last connect() that failed, and why.
   std::pair<StreamId, std::string> connect_failure_;
   /// Steps of accepted client streams that are queued or running on the handshake threads.
   size_t handshake_step_count_ = 0;
-  /// Since when a TLS listener's backlog has not been empty.
-  Instant tls_backlog_since_ = kNever;
   /// Of TLS handshakes and of closed streams, in order of deadline.
   std::deque<Timeout> handshake_timeouts_;
   std::deque<Timeout> close_timeouts_;
@@ -151,6 +168,11 @@ class SocketStreams final : public Poller {
   Bytes decrypted_input_;
   Bytes plaintext_output_;
   Bytes ciphertext_output_;
+
+  bool is_batching_writes_ = false;
+  std::vector<BatchedWrite> batched_writes_;
+  /// The bytes of `batched_writes_`, in their order.
+  Bytes batched_output_;
 };
 
 }  // namespace tickarena

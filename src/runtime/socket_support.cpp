@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/endian/conversion.hpp>
 
 #include "base/address.hpp"
 
@@ -113,6 +114,20 @@ bool is_handshake_futile(int socket, Duration delay_max) {
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info.tcpi_state == TCP_CLOSE_WAIT || info.tcpi_state == TCP_CLOSE ||
          std::chrono::milliseconds(info.tcpi_last_data_recv) > delay_max;
+}
+
+ClientNetworkId read_client_network(int socket) {
+  asio::ip::tcp::endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  if (getpeername(socket, endpoint.data(), &size) != 0) {
+    return {};
+  }
+  if (endpoint.address().is_v4()) {
+    return {endpoint.address().to_v4().to_uint()};
+  }
+  const asio::ip::address_v6 address = endpoint.address().to_v6();
+  return {address.is_v4_mapped() ? asio::ip::make_address_v4(asio::ip::v4_mapped, address).to_uint()
+                                 : boost::endian::load_big_u64(address.to_bytes().data())};
 }
 
 CloseReason get_close_reason(const boost::system::error_code& error) {

@@ -24,6 +24,9 @@ Result<std::vector<FileDescriptor>> open_listeners(NameResolver& resolver,
                                                    const std::string& address,
                                                    const StreamOptions& options);
 
+/// Returns the network of the other end of `socket`, or 0 without one.
+[[nodiscard]] ClientNetworkId read_client_network(int socket);
+
 [[nodiscard]] CloseReason get_close_reason(const boost::system::error_code& error);
 
 /// Returns true if `error`, from accept(), concerns only the pending connection and not the

@@ -133,10 +133,6 @@ Result<Context> load_client_context(const TlsOptions& options) {
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   if (options.trusted_certificate_file.empty()) {
     SSL_CTX_set_default_verify_dir(context.get());
-    // The system's own bundle repeats that directory, and parsing it would delay every start.
-    if (std::getenv(X509_get_default_cert_file_env()) != nullptr) {
-      SSL_CTX_set_default_verify_file(context.get());
-    }
     return context;
   }
   if (SSL_CTX_load_verify_file(context.get(), options.trusted_certificate_file.c_str()) != 1) {
@@ -350,6 +346,9 @@ Result<void> TlsContext::load_files() {
   const std::scoped_lock lock(mutex_);
   server_context_.swap(*server_context);
   client_context_.swap(*client_context);
+  // The system's own bundle repeats the default directory, so only another one is loaded.
+  needs_trust_bundle_ = options_.trusted_certificate_file.empty() &&
+                        std::getenv(X509_get_default_cert_file_env()) != nullptr;
   mutual_context_.swap(*mutual_context);
   node_certificate_expiry_ = *expiry;
   return {};
@@ -385,6 +384,9 @@ std::unique_ptr<TlsSession> TlsContext::make_server_session() const {
 }
 
 std::unique_ptr<TlsSession> TlsContext::make_client_session(const std::string& host) const {
+  if (const std::scoped_lock lock(mutex_); std::exchange(needs_trust_bundle_, false)) {
+    SSL_CTX_set_default_verify_file(client_context_.get());
+  }
   SSL* connection = make_connection(client_context_);
   auto session = std::make_unique<TlsSession>(connection);
   set_expected_server(connection, host);

@@ -112,6 +112,8 @@ class TlsContext {
   mutable std::mutex mutex_;
   Context server_context_;
   Context client_context_;
+  /// Parsing SSL_CERT_FILE can take 40 ms, so only the first client session does it.
+  mutable bool needs_trust_bundle_ = false;
   Context mutual_context_;
   CertificateExpiry node_certificate_expiry_;
   mutable TaskPool handshake_pool_;

@@ -65,6 +65,7 @@ ENDPOINTS = [
     ("GET", "/v1/nodes/{node_id}/drain", ADMIN, None),
     ("POST", "/v1/nodes/{node_id}/drain", ADMIN, None),
     ("DELETE", "/v1/nodes/{node_id}/drain", ADMIN, None),
+    ("POST", "/v1/nodes/{node_id}/replace-controller", ADMIN, UNSATISFIABLE),
     ("DELETE", "/v1/nodes/{node_id}", ADMIN, UNSATISFIABLE),
     ("GET", "/v1/backup/arenas", ADMIN, UNSATISFIABLE),
     ("GET", "/v1/backup/data", ADMIN, UNSATISFIABLE),

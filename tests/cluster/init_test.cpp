@@ -86,6 +86,17 @@ TEST(Init, ReplicationFactorSetsTheControllersAlsoOfAddedNodes) {
   }
 }
 
+TEST(Init, PartitionCountIsAlsoThatOfAddedNodes) {
+  const TemporaryDirectory directory;
+  const fs::path root = directory.get_path() / "cluster";
+  run_json_command({"init", "--output-directory", root, "--partitions", "120", "127.0.9.1",
+                    "127.0.9.2", "127.0.9.3"});
+  run_json_command({"init", "--output-directory", root, "--add", "127.0.9.7"});
+  for (const char* path : {"hosts/127.0.9.1/sequencer.toml", "hosts/127.0.9.7/sequencer.toml"}) {
+    EXPECT_EQ(get_value(load_node_config(root / path)).cluster.partition_count_min, 120);
+  }
+}
+
 TEST(Init, InvalidHostsCreateNothing) {
   const TemporaryDirectory directory;
   const fs::path root = directory.get_path() / "cluster";

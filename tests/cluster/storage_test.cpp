@@ -396,6 +396,15 @@ TEST(Storage, ToolsDumpLogsAndCompareCheckpoints) {
   EXPECT_THAT(run_command({"log", "dump", directory}).output, HasSubstr(R"("name":"Dumped")"));
 }
 
+/// Checks the programs, results, names and revocations of a release that has recorded them.
+void expect_recorded_responses(const StorageCluster& cluster, const fs::path& release) {
+  const fs::path path = release / "responses.json";
+  const Json responses = fs::exists(path) ? Json::parse(read_file(path)) : Json::object();
+  for (const auto& [target, response] : responses.items()) {
+    EXPECT_EQ(Json::parse(get_value(cluster.admin->send_request("GET", target))), response);
+  }
+}
+
 /// A failure means that users' data no longer opens. A release's files must never be rewritten.
 TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
   ASSERT_FALSE(fs::is_empty(RELEASE_DIRECTORY));
@@ -403,6 +412,7 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
     const Json expected_replays = Json::parse(read_file(release / "replays.json"));
     StorageCluster cluster({}, release / "data.tar.xz");
     EXPECT_EQ(cluster.replay_experiments(), expected_replays);
+    expect_recorded_responses(cluster, release);
     for (const Json& arena : cluster.run_json({"arena", "list"})) {
       if (const std::string id = arena.at("id").dump(); arena.at("state") != "imported") {
         cluster.run_json({"arena", "pause", id});
@@ -425,6 +435,7 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
     target.run_json(
         {"restore", cluster.get_path("backup"), "--attest-complete", "--origin=this-cluster"});
     EXPECT_EQ(target.replay_experiments(), expected_replays);
+    expect_recorded_responses(target, release);
     const Json imported = target.run_json({"experiment", "import", release / "lesson.experiment"});
     EXPECT_EQ(target.run_json({"replay", imported.at("source")}),
               expected_replays.at(R"(["admin","Archived","Lesson"])"));

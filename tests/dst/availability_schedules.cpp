@@ -135,14 +135,20 @@ void declare_minority_lost(Harness& harness) {
     harness.disk_damage.end_fault(*survivors[1]);
   }
   cluster.start_all_nodes();
-  // An isolated leader has resigned after this.
   harness.run_for(random.draw_duration(500ms, 1s));
 
-  const auto declare_and_check = [&] {
+  const auto declare_and_check = [&]() -> std::optional<std::string> {
     const SimulatedNode& node = *draw_element(random, survivors);
     node.node->find_log_host()->declare_lost(lost_ids, /*is_dry_run=*/false);
     node.machine->request_poll();
     harness.run_for(random.draw_duration(0s, 200ms));
+    // An isolated leader can take over a second to resign.
+    for (PartitionId id = kControllerPartitionId; id <= cluster.find_last_partition_id();
+         id = id.next()) {
+      if (std::ranges::count(lost_nodes, cluster.find_leader(id)) > 0) {
+        return fmt::format("a lost node leads partition {}", id);
+      }
+    }
     return cluster.find_leaderless_partition();
   };
   if (harness.wait_until(declare_and_check)) {

@@ -40,7 +40,7 @@ PLANTED_BUGS = [
         "evict_without_read_back",
         ("saved",),
         "src/roles/sequencer/storage/pack_store.cpp",
-        "read_with_digest({key, 0, size}, false, verify);",
+        "read_with_digest({key, 0, size}, 0, false, verify);",
         "verify(Bytes(size, 0), digest);",
     ),
     PlantedBug(
@@ -98,7 +98,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "skip_tick",
         ("order",),
-        "src/roles/router/fan_out.cpp",
+        "src/roles/router/viewer_writer.cpp",
         "const ByteView message = ring.get_frame(planned_.next_tick)->get_message();",
         "const bool is_skipped = !buffers_.empty() && planned_.next_tick.value % 16 == 0;\n"
         "const ByteView message ="

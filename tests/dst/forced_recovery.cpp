@@ -265,7 +265,7 @@ void lose_majority(Harness& harness, bool is_interrupted) {
   // Without a spare sequencer that node becomes a member again, and must supply its blobs.
   const bool needs_quarantine =
       intact_node != nullptr &&
-      cluster.get_shape().sequencer_count == cluster.get_shape().replication_factor;
+      cluster.select_nodes(NodeRole::kSequencer).size() == cluster.get_shape().replication_factor;
   const bool loses_scene = intact_node == nullptr && random.draw_below(3) == 0;
   if (needs_quarantine) {
     damage_running_copies(

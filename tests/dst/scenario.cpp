@@ -11,6 +11,7 @@
 #include "dst/account.hpp"
 #include "dst/availability_schedules.hpp"
 #include "dst/checkers.hpp"
+#include "dst/controller_schedules.hpp"
 #include "dst/durability_schedules.hpp"
 #include "dst/fault_injector.hpp"
 #include "dst/forced_recovery.hpp"
@@ -53,6 +54,9 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"client_outage", isolate_clients_beyond_expiry, ScheduleKind::kAvailability, 2},
     {"growth", add_sequencers_with_slow_links, ScheduleKind::kAvailability, 3},
     {"rival_survivors", force_survivors_in_turn, ScheduleKind::kDataLoss, 3},
+    {"controller_replacement", replace_controller_hosts, ScheduleKind::kAvailability, 2},
+    {"overlapping_replacements", request_controller_replacements, ScheduleKind::kDurability, 1},
+    {"recovery_after_replacement", force_recovery_after_replacement, ScheduleKind::kDataLoss, 1},
 });
 
 /// Returns null for a run with only random faults.

@@ -80,7 +80,8 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, ClusterShape shape)
   add_nodes(NodeRole::kGateway, shape_.gateway_count);
 
   ClusterConfig cluster{.id = std::string(kClusterId),
-                        .replication_factor = shape_.replication_factor};
+                        .replication_factor = shape_.replication_factor,
+                        .partition_count_min = shape_.partition_count_min};
   for (uint32_t index = 0; index < shape_.replication_factor; ++index) {
     cluster.controllers.push_back(
         {nodes_[index].config.node_id, nodes_[index].config.peer_address});

@@ -13,6 +13,7 @@ namespace tickarena::dst {
 
 struct ClusterShape {
   uint32_t replication_factor = 3;
+  uint32_t partition_count_min = 0;
   uint32_t sequencer_count = 3;
   uint32_t simulator_count = 3;
   uint32_t router_count = 2;
@@ -74,11 +75,11 @@ class SimulatedCluster {
   /// Returns nothing if every sequencer is ready and every partition has a leader and all its
   /// voters.
   [[nodiscard]] std::optional<std::string> find_recovery_obstacle();
+  /// Returns the highest id that a running node's cluster map has had.
+  [[nodiscard]] PartitionId find_last_partition_id();
 
  private:
   void add_nodes(NodeRole role, uint32_t count);
-  /// Returns the highest id that a running node's cluster map has had.
-  [[nodiscard]] PartitionId find_last_partition_id();
 
   Simulation& simulation_;
   ClusterShape shape_;

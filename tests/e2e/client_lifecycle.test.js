@@ -63,12 +63,9 @@ async function expectSpawnedBody(t, links, run) {
   await waitUntil(() => spectator.getBodies().some(({ shape }) => shape === "circle"));
 }
 
-test(
-  "Python: the view stays live while an asyncio task computes between sleeps of 0 s",
-  { todo: "Each iteration of the event loop restarts the other thread's wait for the GIL" },
-  async () => {
-    const { student } = await cluster.createArena({ kind: "empty" });
-    const source = `
+test("Python: the view stays live while an asyncio task computes between sleeps of 0 s", async () => {
+  const { student } = await cluster.createArena({ kind: "empty" });
+  const source = `
 import time
 async def main():
     async with await tickarena.join_arena_async(sys.argv[1], timeout_s=60) as arena:
@@ -81,16 +78,12 @@ async def main():
             statuses.add(arena.status)
         print(sorted(statuses))
 asyncio.run(main())`;
-    assert.deepEqual(await runProgram("Python", source, student), ["live"]);
-  },
-);
+  assert.deepEqual(await runProgram("Python", source, student), ["live"]);
+});
 
-test(
-  "Python: the view stays live while five threads compute",
-  { todo: "The connection's thread competes for the GIL after each system call" },
-  async () => {
-    const { student } = await cluster.createArena({ kind: "empty" });
-    const source = `
+test("Python: the view stays live while five threads compute", async () => {
+  const { student } = await cluster.createArena({ kind: "empty" });
+  const source = `
 import time
 def compute_until(deadline):
     statuses = set()
@@ -103,9 +96,8 @@ with join() as arena, ThreadPoolExecutor(5) as pool:
     arena.enable_sensors([0])
     arena.wait_for_tick(30)
     print(sorted(set().union(*pool.map(compute_until, [time.monotonic() + 6] * 5))))`;
-    assert.deepEqual(await runProgram("Python", source, student), ["live"]);
-  },
-);
+  assert.deepEqual(await runProgram("Python", source, student), ["live"]);
+});
 
 testPrograms(
   "close() delivers an earlier command",

@@ -38,6 +38,10 @@ export async function waitUntil(getValue) {
   }
 }
 
+async function runJsonCommand(...parameters) {
+  return JSON.parse((await promisify(execFile)(EXECUTABLE, [...parameters, "--json"])).stdout);
+}
+
 /** Runs `tickarena up` on free ports, in a temporary directory. */
 export async function startCluster() {
   const directory = await mkdtemp(join(tmpdir(), "tickarena-e2e-"));
@@ -58,10 +62,7 @@ export async function startCluster() {
     nodes,
     directory,
     /** Runs `tickarena` as this cluster's admin and returns its JSON output. */
-    async runCommand(...parameters) {
-      parameters.push("--json", "--data-directory", directory);
-      return JSON.parse((await promisify(execFile)(EXECUTABLE, parameters)).stdout);
-    },
+    runCommand: (...parameters) => runJsonCommand(...parameters, "--data-directory", directory),
     /** Returns the id and the links of a new arena. */
     async createArena(scene, name = "Test arena") {
       const arena = { id: (await api.createArena(name, scene)).id };
@@ -78,6 +79,44 @@ export async function startCluster() {
       child.kill("SIGINT");
       await exit;
       await rm(directory, { recursive: true });
+    },
+  };
+}
+
+/**
+ * Runs `tickarena init` with `options`, which include the hosts, and returns its output directory
+ * and the last node's configuration. `start()` resolves once the cluster is redundant.
+ */
+export async function generateCluster(t, options) {
+  const directory = await mkdtemp(join(tmpdir(), "tickarena-e2e-"));
+  const runtimeDirectory = await mkdtemp("/dev/shm/tickarena-");
+  const [children, exits] = [[], []];
+  t.after(async () => {
+    children.forEach((child) => child.kill("SIGKILL"));
+    await Promise.all(exits);
+    await Promise.all([directory, runtimeDirectory].map((path) => rm(path, { recursive: true })));
+  });
+  const outputDirectory = join(directory, "academy");
+  const paths = [
+    "--output-directory",
+    outputDirectory,
+    "--state-directory",
+    join(directory, "state"),
+  ];
+  const nodes = await runJsonCommand("init", ...paths, ...options);
+  const configFile = nodes.at(-1).config_file;
+  const runCommand = (...parameters) => runJsonCommand(...parameters, "--config", configFile);
+  return {
+    outputDirectory,
+    configFile,
+    runCommand,
+    async start() {
+      const env = { ...process.env, RUNTIME_DIRECTORY: runtimeDirectory };
+      for (const { config_file: path } of nodes) {
+        children.push(spawn(EXECUTABLE, ["node", "--config", path], { env, stdio: "ignore" }));
+        exits.push(once(children.at(-1), "exit"));
+      }
+      await waitUntil(() => runCommand("wait").catch(() => false));
     },
   };
 }

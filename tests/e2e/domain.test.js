@@ -1,16 +1,14 @@
 // Every kind of client against a cluster from `init --domain`, with every port but 443 blocked.
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
-import { tmpdir } from "node:os";
+import { execFile } from "node:child_process";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import puppeteer from "puppeteer-core";
 import { launchBrowser } from "./browser.js";
-import { EXECUTABLE, getRepositoryPath, TIMEOUT_MS, waitUntil } from "./cluster.js";
+import { generateCluster, getRepositoryPath, TIMEOUT_MS, waitUntil } from "./cluster.js";
 import { installPythonSdk, runPython } from "./python.js";
 
 const runProcess = promisify(execFile);
@@ -21,33 +19,18 @@ const FIREWALL = `table ip school { chain output { type filter hook output prior
 
 /** Returns a student's link and the certificate's path. */
 async function startDomainCluster(t) {
-  const directory = await mkdtemp(join(tmpdir(), "tickarena-domain-"));
-  const options = ["--output-directory", join(directory, "academy"), "--domain", "arena.test"];
-  options.push("--state-directory", join(directory, "state"), "--json", ...HOSTS);
-  const nodes = JSON.parse((await runProcess(EXECUTABLE, ["init", ...options])).stdout);
-  const records = await readFile(join(directory, "academy/dns-records.txt"), "utf8");
+  const cluster = await generateCluster(t, ["--domain", "arena.test", ...HOSTS]);
+  const directory = cluster.outputDirectory;
+  const records = await readFile(join(directory, "dns-records.txt"), "utf8");
   const hosts = records.replace(/^#.*/, "127.0.0.1 localhost").replace(/^(\D\S*) (.*)/gm, "$2 $1");
-  await writeFile(join(directory, "hosts"), hosts);
-  await runProcess("mount", ["--bind", join(directory, "hosts"), "/etc/hosts"]);
+  await writeFile(join(directory, "etc-hosts"), hosts);
+  await runProcess("mount", ["--bind", join(directory, "etc-hosts"), "/etc/hosts"]);
   await runProcess("/sbin/ip", ["link", "set", "lo", "up"]);
   await runProcess("/usr/sbin/nft", [FIREWALL]);
 
-  const env = { ...process.env, RUNTIME_DIRECTORY: await mkdtemp("/dev/shm/tickarena-") };
-  const children = nodes.map(({ config_file: path }) =>
-    spawn(EXECUTABLE, ["node", "--config", path], { env, stdio: "ignore" }),
-  );
-  const exits = children.map((child) => once(child, "exit"));
-  t.after(async () => {
-    children.forEach((child) => child.kill("SIGKILL"));
-    await Promise.all(exits);
-    await rm(directory, { recursive: true });
-    await rm(env.RUNTIME_DIRECTORY, { recursive: true });
-  });
-  const config = nodes.at(-1).config_file;
-  const runCommand = (...parameters) => runProcess(EXECUTABLE, [...parameters, "--config", config]);
-  await waitUntil(() => runCommand("wait").catch(() => false));
-  const { stdout } = await runCommand("arena", "create", "Lab", "--json");
-  return { link: JSON.parse(stdout).links.student, certificate: join(config, "../tls.crt") };
+  await cluster.start();
+  const { links } = await cluster.runCommand("arena", "create", "Lab");
+  return { link: links.student, certificate: join(cluster.configFile, "../tls.crt") };
 }
 
 async function driveInPage(page, link) {

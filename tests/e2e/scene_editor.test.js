@@ -84,3 +84,18 @@ test("a teacher draws a delivery lesson, previews it, and creates its arena", as
   await clickWorld(copy, { x: 3, y: 0 });
   assert.match(await copy.getByLabel("Rule").inputValue(), /^Depot/);
 });
+
+test("the editor starts from the template that the dashboard has picked, also on a phone", async (t) => {
+  const options = { viewport: { width: 390, height: 720 } };
+  const openPage = await createProfile(t, fixture.browser, options);
+  const page = await openPage(fixture.cluster.links.dashboard);
+  await page.getByText("Football", { exact: true }).click();
+  await clickButton(page, "Scene editor");
+  const title = page.getByLabel("Title");
+  assert.equal(await title.inputValue(), "Football");
+  await title.fill("Final");
+  await title.blur();
+  await page.waitForFunction(() => arena.getMatch().title === "Final");
+  await page.reload();
+  assert.equal(await title.inputValue(), "Final");
+});

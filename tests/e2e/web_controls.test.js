@@ -217,6 +217,7 @@ test("a teacher adds a motor, returns their rover, limits students and plots a p
     (bodyId) => Math.abs(Math.sin(arena.getBody(bodyId).angle)) > 0.2,
     wheelId,
   );
+  assert.ok(await page.evaluate(() => arena.getJoints().at(-1).hasMotor));
   const tick = await page.evaluate(async () => {
     const pause = await arena.setPaused(true);
     await arena.waitForTick(30);

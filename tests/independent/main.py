@@ -13,14 +13,23 @@ import tempfile
 import traceback
 from pathlib import Path
 
-from checks.mutations import MUTATIONS_BY_CHECK, RESTORE_MUTATIONS_BY_CHECK, copy_record
+from checks.mutations import (
+    MUTATIONS_BY_CHECK,
+    OWNER_MUTATIONS_BY_CHECK,
+    RESTORE_MUTATIONS_BY_CHECK,
+    copy_record,
+)
 from harness.backups import MaintenanceScenario
 from harness.cluster import ExistingCluster
+from harness.controller_replacement import ReplacementScenario
 from harness.forced_recovery import ForcedRecoveryScenario
+from harness.large_cluster import LargeScenario
 from harness.live_restore import LiveRestoreScenario
 from harness.object_store import StoreScenario
 from harness.overload import OverloadScenario
+from harness.owners import OwnerScenario
 from harness.power_loss import PowerLossScenario
+from harness.rolling_upgrade import UpgradeScenario
 from harness.scenario import FaultScenario, Scenario, run_scenario
 from record import Record
 
@@ -36,8 +45,16 @@ VARIANTS = {
     "restore": {"scenario_class": LiveRestoreScenario, "member_count": 3, "spare_count": 0},
     "overload": {"scenario_class": OverloadScenario, "member_count": 3, "spare_count": 0},
 }
-# These run only with --variant, because they take minutes and need scripts/install-minio.
-EXTRA_VARIANTS = {"store": {"scenario_class": StoreScenario, "member_count": 3, "spare_count": 0}}
+# These run only with --variant or --all-variants, because they take minutes.
+# The first needs scripts/install-minio.
+EXTRA_VARIANTS = {
+    "store": {"scenario_class": StoreScenario, "member_count": 3, "spare_count": 0},
+    "upgrade": {"scenario_class": UpgradeScenario, "member_count": 3, "spare_count": 1},
+    "hosts": {"scenario_class": ReplacementScenario, "member_count": 3, "spare_count": 2},
+    "five_hosts": {"scenario_class": ReplacementScenario, "member_count": 5, "spare_count": 2},
+    "owners": {"scenario_class": OwnerScenario, "member_count": 3, "spare_count": 0},
+    "large": {"scenario_class": LargeScenario, "member_count": 3, "spare_count": 0},
+}
 # Without --variant, partitions of 5 get only the faults that hit several members.
 DEFAULT_FAULTS = {
     "five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes|gradually|swap|declare"
@@ -49,6 +66,7 @@ def parse_options():
     add_option = parser.add_argument
     add_option("--seed", type=int, default=1, help="selects the order and targets of faults")
     add_option("--variant", choices=VARIANTS | EXTRA_VARIANTS, help="run only this cluster")
+    add_option("--all-variants", action="store_true", help="also run those that need --variant")
     add_option("--rounds", type=int, default=1, help="repetitions of the list of faults")
     add_option("--students", type=int, default=10, help="senders in the busy arena")
     add_option("--faults", default="", help="regular expression of fault names")
@@ -85,7 +103,8 @@ def run_checks(record, selected_checks):
     If `selected_checks` is None, all checks run.
     """
     restore_checks = RESTORE_MUTATIONS_BY_CHECK if record.restore else {}
-    for check, mutations in (MUTATIONS_BY_CHECK | restore_checks).items():
+    owner_checks = OWNER_MUTATIONS_BY_CHECK if record.owner_requests else {}
+    for check, mutations in (MUTATIONS_BY_CHECK | restore_checks | owner_checks).items():
         if selected_checks and check not in selected_checks:
             continue
         yield check.__name__, list(itertools.islice(check(record), REPORTED_VIOLATIONS_MAX))
@@ -132,7 +151,8 @@ def list_runs(options):
     elif options.variant and not options.suite_faults:
         yield {"name": options.variant, **(VARIANTS | EXTRA_VARIANTS)[options.variant]}
     else:
-        for name in [options.variant] if options.variant else VARIANTS:
+        names = EXTRA_VARIANTS | VARIANTS if options.all_variants else VARIANTS
+        for name in [options.variant] if options.variant else names:
             yield {
                 "name": name,
                 "faults": options.faults or DEFAULT_FAULTS.get(name, ""),

@@ -4,6 +4,8 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple, Optional
 
+from client.payloads import UPGRADE_ENGINE
+
 
 class Command(NamedTuple):
     session_id: int
@@ -16,6 +18,7 @@ class Command(NamedTuple):
     # The refusal codes that the docs permit, besides `overloaded`.
     permitted_refusals: frozenset
     is_valid: bool
+    expiry_tick: int = 0
 
 
 class Outcome(NamedTuple):
@@ -88,6 +91,10 @@ class LoggedCommand(NamedTuple):
     payload: bytes
     is_teacher: bool = False
 
+    @property
+    def is_engine_upgrade(self):
+        return self.payload[:1] == bytes([UPGRADE_ENGINE]) and not self.participant_id
+
 
 class History(NamedTuple):
     arena_id: int
@@ -156,10 +163,25 @@ class ProgramRequest(NamedTuple):
 
 
 class ScoreReading(NamedTuple):
+    """An answer of /results, or the results that `tickarena replay` printed."""
+
     arena_id: int
     tick: int
-    score: int
+    rounds: list
+    # 0 if the request named its tick.
     sent_at: float
+
+
+class OwnerRequest(NamedTuple):
+    """A teacher account's creation, listing or deletion."""
+
+    owner: str
+    method: str
+    sent_at: float
+    answered_at: float
+    status: Optional[int]
+    # The (id, name) of each arena that was created, listed or to be deleted.
+    arenas: tuple
 
 
 class Restore(NamedTuple):
@@ -211,6 +233,11 @@ class Record:
     # The source of each version of the stored program at the end.
     program_versions: dict = field(default_factory=dict)
     scores: list = field(default_factory=list)
+    # The exact (body id, owner id, x, y) of the match's moving bodies, by tick.
+    match_positions: dict = field(default_factory=dict)
+    # When `finalize-upgrade` first ran without a node of the older release.
+    finalization_started_at: Optional[float] = None
+    owner_requests: list = field(default_factory=list)
     restore: Optional[Restore] = None
     event_counts: Counter = field(default_factory=Counter)
     required_events: list = field(default_factory=list)

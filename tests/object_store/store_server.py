@@ -93,7 +93,8 @@ class StoreServer(http.server.ThreadingHTTPServer):
         command += ["--address", self.minio_address, str(self.directory / "minio")]
         self.process = subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL)
         deadline = time.monotonic() + START_TIMEOUT_S
-        while self.send_signed_request("PUT", "").returncode != 0:
+        # The bucket exists if `directory` was used before.
+        while all(self.send_signed_request(method, "").returncode for method in ("GET", "PUT")):
             if time.monotonic() > deadline:
                 raise TimeoutError(f"MinIO did not start within {START_TIMEOUT_S} s")
             time.sleep(0.1)

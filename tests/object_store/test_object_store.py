@@ -52,10 +52,15 @@ class ObjectStoreTest(BackupClusterTest):
         await self.check_command("experiment", "save", arena_id, "Recorded")
         return arena_id, await self.check_command("replay", f"{arena_id}:1")
 
-    async def wait_for_eviction(self, cluster=None):
+    async def wait_for_eviction(self, *arena_ids, cluster=None, ignored_keys=frozenset()):
+        async def has_objects():
+            return all(self.store.list_keys(arena_id) - ignored_keys for arena_id in arena_ids)
+
         async def are_disks_empty():
             return not list_blob_names(cluster or self.cluster)
 
+        # The disks also have no blob before an arena's first one is written.
+        await wait_until(has_objects)
         await wait_until(are_disks_empty)
 
     async def wait_for_problem(self, text):
@@ -70,7 +75,7 @@ class ObjectStoreTest(BackupClusterTest):
 
     async def test_backup_of_evicted_arenas_restores_without_the_bucket(self):
         arena_id, replay = await self.record_experiment()
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(arena_id)
         await self.empty_caches()
         self.store.latency_s = 0.2
         await self.check_command("backup", self.backup_directory)
@@ -82,7 +87,7 @@ class ObjectStoreTest(BackupClusterTest):
 
     async def test_evicted_arena_is_unavailable_only_while_the_store_fails(self):
         arena_id, replay = await self.record_experiment()
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(arena_id)
         self.store.request_count = 0
         self.erase_sequencers([1])
         await self.start_cluster()
@@ -99,13 +104,7 @@ class ObjectStoreTest(BackupClusterTest):
 
     async def test_backup_fails_while_the_store_is_down(self):
         (arena_id,) = await self.create_arenas(1)
-
-        async def has_object():
-            return bool(self.store.list_keys(arena_id))
-
-        # The disks also have no blob before the arena's first one is written.
-        await wait_until(has_object)
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(arena_id)
         await self.empty_caches()
         self.store.fault = "down"
         self.assertIn("object store", await self.get_failure("backup", self.backup_directory))
@@ -124,13 +123,12 @@ class ObjectStoreTest(BackupClusterTest):
         self.assertEqual(list_blob_names(self.cluster).count(f"{arena_id}.scene"), 3)
         self.assertEqual(await self.check_command("replay", f"{arena_id}:1"), replay)
         self.store.credentials_path.write_text(credentials)
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(arena_id)
         self.assertEqual(await self.check_command("replay", f"{arena_id}:1"), replay)
 
     async def test_lost_object_is_reported_and_restored_from_a_backup(self):
         arena_id, replay = await self.record_experiment()
-        await self.create_arenas(1)
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(arena_id, *await self.create_arenas(1))
         await self.check_command("backup", self.backup_directory)
         for key in self.store.list_keys(arena_id):
             self.store.send_signed_request("DELETE", key).check_returncode()
@@ -151,11 +149,11 @@ class ObjectStoreTest(BackupClusterTest):
         other.start_nodes(other.node_ids)
         arena_id, replay = await self.record_experiment()
         await self.check_command("backup", self.backup_directory)
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(arena_id)
         own_keys = self.store.list_keys()
         # The other cluster has the same cluster id, arena id and content.
         self.assertEqual((await other.run_admin_command("restore", self.backup_directory))[0], 0)
-        await self.wait_for_eviction(other)
+        await self.wait_for_eviction(arena_id, cluster=other, ignored_keys=own_keys)
         await self.delete_arena(arena_id)
 
         async def are_own_objects_deleted():
@@ -167,7 +165,7 @@ class ObjectStoreTest(BackupClusterTest):
     async def test_abandoned_log_is_exported_after_the_survivor_deleted_its_arena(self):
         cluster = self.cluster
         arena_id, replay = await self.record_experiment()
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(arena_id)
         cluster.power_off_nodes(cluster.sequencers)
         abandoned_directory = cluster.directory / "abandoned"
         cluster.get_data_directory(3).rename(abandoned_directory)
@@ -210,7 +208,7 @@ class ObjectStoreTest(BackupClusterTest):
             await self.start_cluster()
             await asyncio.sleep(generator.random() / 2)
         self.store.latency_s = 0
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(arena_id)
         await self.empty_caches()
         summary = await self.check_command("backup", self.backup_directory)
         self.assertEqual(summary["arena_count"], len(arena_ids))
@@ -238,7 +236,7 @@ class ObjectStoreTest(BackupClusterTest):
         self.assertEqual(self.store.request_count, 0)
         table = self.store.format_configuration() + f'ca_file = "{certificate}"'
         await self.configure_sequencers(table)
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(arena_id)
         # Above this size, libcurl waits for the status 100.
         self.assertGreater(self.store.upload_bytes_max, 1 << 20)
         self.assertEqual(await self.check_command("replay", f"{arena_id}:5"), replay)
@@ -249,8 +247,7 @@ class ObjectStoreTest(BackupClusterTest):
         variables = {"http_proxy": url, "all_proxy": url, "no_proxy": "", "NO_PROXY": ""}
         with unittest.mock.patch.dict(os.environ, variables):
             await self.empty_caches()
-        await self.create_arenas(1)
-        await self.wait_for_eviction()
+        await self.wait_for_eviction(*await self.create_arenas(1))
         self.assertEqual(len(self.store.list_keys()), 1)
         proxy.setblocking(False)
         self.assertRaises(BlockingIOError, proxy.accept)

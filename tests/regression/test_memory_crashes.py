@@ -1,6 +1,4 @@
-"""Open bug: simulators that exceed their memory after an arena's suspect ticks keep exiting."""
-
-import unittest
+"""A large arena is suspended if simulators keep exceeding their memory after its suspect ticks."""
 
 from backup_fixture import BackupClusterTest
 from fixture import wait_until
@@ -32,6 +30,5 @@ class DelayedMemoryCrashTest(BackupClusterTest):
             suspect_tick = (await self.call(self.admin, "GET", path))["tick"]
             self.cluster.start_nodes(self.cluster.simulators)
 
-    @unittest.expectedFailure
     def test_large_arena_stops_ending_simulators(self):
         self.assertEqual(self.state, "suspended")

@@ -239,6 +239,7 @@ class RestoreTest(GenerationTest):
             return await get_partition_count() > initial_count
 
         initial_count = await get_partition_count()
+        self.cluster.sequencers.append(4)
         self.cluster.write_configuration(4)
         self.cluster.start_nodes([4])
         await wait_until(has_grown)
@@ -247,6 +248,7 @@ class RestoreTest(GenerationTest):
             arena_ids += await self.create_arenas(1)
         await self.check_command("backup", self.backup_directory)
         self.cluster.kill_nodes([4])
+        self.cluster.sequencers.remove(4)
         await self.replace_cluster()
         summary = await self.check_command("restore", self.backup_directory)
         self.assertEqual((summary["arena_count"], summary["changed_ids"]), (len(arena_ids), []))

@@ -40,7 +40,7 @@ def read_fixed64_field(message, number):
         if tag & 7 == 0:
             reader.read_varint()
         else:
-            reader.read_fixed(reader.read_varint() if tag & 7 == 2 else {1: 8, 5: 4}[tag & 7])
+            reader.read_bytes(reader.read_varint() if tag & 7 == 2 else {1: 8, 5: 4}[tag & 7])
     return reader.read_u64()
 
 

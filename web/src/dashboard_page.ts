@@ -53,11 +53,14 @@ export async function openDashboardPage(link: PageLink): Promise<void> {
   const api = new Api(link);
   await refreshArenaList(api);
   const sceneInput = getElement<HTMLInputElement>("scene-file");
+  // The preselected template does not count, so that the editor starts empty.
+  let template: string | undefined;
+  const pickTemplate = (kind: string) => ([template, sceneInput.value] = [kind, ""]);
   getElement("templates").append(
     ...TEMPLATES.map(({ kind, name, summary }, index) =>
       createElement(
         "label",
-        { onclick: () => (sceneInput.value = "") },
+        { onclick: () => pickTemplate(kind) },
         createElement("input", {
           type: "radio",
           name: "kind",
@@ -72,7 +75,7 @@ export async function openDashboardPage(link: PageLink): Promise<void> {
   );
   // Otherwise choosing the same path again keeps the outdated file.
   sceneInput.onclick = () => (sceneInput.value = "");
-  const openEditor = () => location.assign(makeLink(link.token, { editor: 1 }));
+  const openEditor = () => location.assign(makeLink(link.token, { editor: 1, template }));
   getElement("create-form").querySelector(".row")?.append(createButton("Scene editor", openEditor));
   const creationKey = new CreationKey();
   setSubmitAction("create-form", () =>

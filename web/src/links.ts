@@ -34,6 +34,8 @@ export interface PageLink extends Link {
   /** The page runs a private copy of the arena's scene. */
   isPractice: boolean;
   isEditor: boolean;
+  /** The kind of scene from which the editor starts. */
+  template?: string;
 }
 
 interface LinkParameters {
@@ -41,6 +43,7 @@ interface LinkParameters {
   experiment?: number;
   replay?: number;
   editor?: 1;
+  template?: string;
 }
 
 /**
@@ -71,6 +74,7 @@ export function readPageLink(): PageLink | undefined {
     ...link,
     ...modes,
     followedId,
+    template: parameters.get("template") ?? undefined,
     url,
     role,
     isAccount: arenaId === undefined,

@@ -47,7 +47,7 @@ export function describeEvent(event: MatchEvent, names?: Names): string {
   }
   return [
     formatClock(event.timeS),
-    kind === "rule" ? name : `Correction of ${name}`,
+    kind === "rule" ? name : `Correction of ${name}:`,
     event.participantId ? getPlayerName(event, names) : team,
     amount > 0 ? `+${amount}` : amount,
   ]

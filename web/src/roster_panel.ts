@@ -12,7 +12,7 @@ import {
 import { createElement, getElement, setText } from "./dom";
 import type { PermissionsMenu } from "./permissions_menu";
 import { showPrograms } from "./program_loader";
-import { getParticipantColor } from "./render/palette";
+import { getParticipantColor, getTeamColors } from "./render/palette";
 import { pollWhileVisible } from "./side_panel";
 
 const POLL_INTERVAL_MS = 1000;
@@ -86,10 +86,15 @@ export class RosterPanel {
   private showStudents(students: Student[]): void {
     this.students = students;
     getElement("clear-offline").hidden = !students.some(({ status }) => status === "offline");
-    showRows("roster", students, (student) => this.createStudentRow(student));
+    const teamColors = getTeamColors(this.arena.getScoreboard());
+    const rows = students.map((student) => ({
+      ...student,
+      color: teamColors.get(student.id) ?? getParticipantColor(student.id),
+    }));
+    showRows("roster", rows, (student) => this.createStudentRow(student));
   }
 
-  private createStudentRow(student: Student): HTMLElement {
+  private createStudentRow(student: Student & { color: number }): HTMLElement {
     const name = getName(student);
     const removeStudent = async () => {
       if (confirm(`Remove ${name}, with their rover and everything that they added?`)) {
@@ -105,7 +110,7 @@ export class RosterPanel {
       createButton("Remove", removeStudent, "danger"),
     );
     const swatch = createElement("span", { className: "swatch" });
-    swatch.style.background = `#${getParticipantColor(student.id).toString(16).padStart(6, "0")}`;
+    swatch.style.background = `#${student.color.toString(16).padStart(6, "0")}`;
     row.prepend(swatch);
     row.dataset.status = student.status;
     return row;

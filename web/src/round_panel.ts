@@ -83,15 +83,18 @@ export class RoundPanel {
           this.showResults(await api.getResults(arena.id, undefined, WITH_INPUTS), round);
         }),
       );
+    const createHeading = (text: string) =>
+      teams.length > 0 ? [createElement("li", { className: "heading" }, text)] : [];
     const omission = results.omittedRoundCount
       ? ` The first ${results.omittedRoundCount} rounds are only in the arena's replay.`
       : "";
     this.openDialog(
       "Results",
       round
-        ? `Everyone sees a correction, and the replay keeps it.${omission}`
+        ? `−1 and +1 correct a score. Everyone sees that, and the replay keeps it.${omission}`
         : "No round has been played yet.",
       [
+        ...createHeading("Teams"),
         ...teams.map(({ rank, name, score }) =>
           createRow(
             `${rank}. ${name}`,
@@ -99,6 +102,7 @@ export class RoundPanel {
             ...createCorrections({ team: name }),
           ),
         ),
+        ...createHeading("Players"),
         ...players.map((player) =>
           createRow(
             `${formatRank(player, players)}${player.name || getPlayerName(player)}`,

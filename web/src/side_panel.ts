@@ -1,11 +1,18 @@
 import { getElement, setText } from "./dom";
 
-/** On a narrower window the panel starts closed. */
 const OPEN_WINDOW_WIDTH_MIN_PX = 700;
 const RESPONSE_TIMEOUT_MS = 2000;
 
-/** Shows the sections of the side panel that have one of `sectionIds`, and its toggle. */
-export function showSidePanel(label: string, sectionIds: string[], startsOpen: boolean): void {
+/**
+ * Shows the sections of the side panel that have one of `sectionIds`, and its toggle. On a window
+ * narrower than `windowWidthMinPx` the panel starts closed.
+ */
+export function showSidePanel(
+  label: string,
+  sectionIds: string[],
+  startsOpen: boolean,
+  windowWidthMinPx = OPEN_WINDOW_WIDTH_MIN_PX,
+): void {
   const toggle = getElement("panel-toggle");
   const setOpen = (isOpen: boolean) => {
     getElement("panel").hidden = !isOpen;
@@ -15,7 +22,7 @@ export function showSidePanel(label: string, sectionIds: string[], startsOpen: b
   setText("panel-toggle", label);
   toggle.hidden = false;
   toggle.onclick = () => setOpen(toggle.ariaExpanded !== "true");
-  setOpen(startsOpen && innerWidth >= OPEN_WINDOW_WIDTH_MIN_PX);
+  setOpen(startsOpen && innerWidth >= windowWidthMinPx);
 }
 
 /**

@@ -10,5 +10,5 @@
 - **Rejected.** Quarantining into that directory at once: a member that is forced while it still fetches the snapshot's blobs
   continues its own log, and needs those files.
 - **Tests.** `ForcedRecoveryTest` in `test_upgraded_blobs.py`, `FallbackCopyTest.IsolationKeepsEveryDifferentFile`.
-- **Cost.** The cluster's own files in that directory need a [manual copy](bug-own-blobs-in-quarantine.md) too, now also after a forced
+- **Cost.** The cluster's own files in that directory need a [manual copy](../log-and-storage/bug-own-blobs-in-quarantine.md) too, now also after a forced
   recovery. One more file lookup per fetched blob.

@@ -6,7 +6,7 @@
 - **Cause.** A restore reuses tick numbers, so it begins a log generation. Generations belong to partitions, and a client cannot
   tell that its own arena has continued.
 - **Failed attempt.** A partition that had arenas kept its generation. A merged arena then came back in the generation that its
-  clients had, which is [the earlier, worse bug](bug-3.4-open-client-after-restore.md).
+  clients had, which is [the earlier, worse bug](../clients/bug-3.4-open-client-after-restore.md).
 - **Fix.** None. It needs a generation per arena on the links to simulators and routers. Beginning one only in the
   partitions that receive arenas would still interrupt their other arenas.
 - **Test.** `MergeBesideRunningArenaTest`, expected to fail.

@@ -1,6 +1,6 @@
 # A planned key rotation ended a guest's link after a restore
 
-**Found by.** An independent review of the fix for a [second deletion](bug-second-key-deletion-revives-link.md).
+**Found by.** An independent review of the fix for a [second deletion](../access/bug-second-key-deletion-revives-link.md).
 
 **Symptom.** A replacement cluster used a key that its backup had deleted. A guest created a link there and expired. The key's planned
 deletion then ended the link.
@@ -32,4 +32,4 @@ link from the 60 s after the deletion equals one that a gateway whose clock was 
 **Rejected.** Refusing such links while the cluster has the key. It would end the valid ones sooner, and the key's holder can sign any
 token during that time.
 
-**Remedy.** Only the operator knows of the undo, and can [repeat it](../docs/backup.md#restore) (`RepeatedUndoTest`).
+**Remedy.** Only the operator knows of the undo, and can [repeat it](../../../docs/backup.md#restore) (`RepeatedUndoTest`).

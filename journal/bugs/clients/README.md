@@ -15,7 +15,7 @@ The client core and the SDKs.
 - [The ticks of sensor readings descended](bug-5.19-sensor-ticks-descend.md)
 - [Python: no reconnection, a deadlock, and a view that lagged with TLS](bug-5.9-python-threads.md)
 - [`AsyncArena.close()` blocked its event loop](bug-async-close-blocks.md)
-- [A busy asyncio loop makes the Python view stale (open)](bug-asyncio-loop-starves-view.md)
+- [A busy asyncio loop makes the Python view stale](bug-asyncio-loop-starves-view.md)
 - [Regressions of the fixes for rays, Push, Stop and Python's waits](bug-client-fix-regressions.md)
 - [Open clients closed before the restore could run](bug-clients-close-before-restore.md)
 - [The TypeScript SDK ignored options that are class getters](bug-command-ignores-getters.md)

@@ -7,13 +7,12 @@ In a loop of only `measure_range()`, 79-81% of signals arrived under the lock be
 
 **Cause.** The interrupted call holds the lock that the connection's thread needs. Only `close()` releases it while it waits.
 
-**Fix.** If the calling thread holds that lock, `result()`, `exception()` and `wait_for_tick()` raise an error that names the cause. With a
-timeout it is still a `TimeoutError`, and otherwise a `RuntimeError`. The command is sent once the handler ends or calls `close()`.
+**First fix.** The waits raised an error that named the cause. Releasing the lock in every wait was rejected, because an interrupted
+`submit_command()` would lose its outcome, and an interrupted query would mix ticks.
 
-**Rejected.** Releasing the lock in every wait: an interrupted `submit_command()` would lose its outcome, and an interrupted query would
-mix ticks.
+**Fix.** `result()`, `exception()` and the waits for ticks now release that lock. An interrupted query is repeated, as it already was after `close()`, and an
+outcome that precedes its future is kept until `submit_command()` continues.
 
-**Test.** `SignalHandlerTest` in sdk/python/tests/test_sdk.py. It requires the error within the handler, and the outcome afterwards.
-Its test of an outcome within the handler is still expected to fail.
+**Test.** `SignalHandlerTest` in sdk/python/tests/test_sdk.py. Its two tests of the first fix's errors now require the results, and the timeouts.
 
-**Cost.** Such a handler still gets an outcome only after `close()`. `concurrent.futures.wait()` bypasses the check, and blocks.
+**Cost.** Such a wait polls every millisecond. `concurrent.futures.wait()` does not pass through the SDK, and still blocks.

@@ -1,6 +1,6 @@
 # A replica never caught up on a saturated host
 
-- **Found by** a [test of `wait`](bug-3.8-redundancy-report.md) on a loaded machine.
+- **Found by** a [test of `wait`](../operations/bug-3.8-redundancy-report.md) on a loaded machine.
 - **Symptom.** `wait` reported an arena that lacks a replica until the load ended.
 - **Cause.** At niceness 10, the replica got less CPU time than its arena's new ticks took.
 - **Fix.** After 3 s in the background, one replica per simulator at a time continues in the heavy queue, at niceness 2.

@@ -32,4 +32,4 @@ A first version also required the map's `is_alive`, and so stayed at 503 after a
 
 A simulator with a lagging replica stays ready: it does its job, and the redundancy report lists the arena.
 Such a replica catches up at niceness 10. After a cut of 60 s, with 4,900 bodies, `wait` took 58 s at a load average of about 100 on
-32 cores, and failed at its limit of 120 s at a load of about 200. See [the fix](bug-starved-catch-up.md).
+32 cores, and failed at its limit of 120 s at a load of about 200. See [the fix](../log-and-storage/bug-starved-catch-up.md).

@@ -14,5 +14,5 @@ the longest join of any client took 2.3 and 13.8 s before, and 6.3 and 7.2 s aft
 **Cost.** In an earlier run at that priority, running classes paid 2 to 4 ms at p99 during the surge.
 
 **Still open.** A role is in the token, which follows the handshake, so no order of one listener's backlog is right for every
-student. [Known addresses first](unmerged/handshake-order.md) fails behind a proxy, and for spectators at the students' address.
-An exact fix needs a second port or host name, and was not built. `TlsSurgeTest` shows the order, and is expected to fail.
+student. [Known addresses first](../../unmerged/handshake-order.md) fails behind a proxy, and for spectators at the students' address.
+An exact fix needs a second port or host name, and was not built. `GatewaySurgeTest` shows the order that remains, and is expected to fail.

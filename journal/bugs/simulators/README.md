@@ -9,7 +9,7 @@ Replicas, suspension and admission.
 - [A join returned without a rover if the arena was suspended at that moment](bug-claim-in-suspended-arena.md)
 - [A second fault stops views while no router reaches two simulators](bug-gaps-in-moves-from-unreachable-simulators.md)
 - [A leader change restarted the delay of a suspended arena's trial](bug-leader-change-restarts-trial-delay.md)
-- [Arenas that exceed the memory of simulators are not suspended (open)](bug-memory-crashes-after-suspect-ticks.md)
+- [Arenas that exceed the memory of simulators were not suspended](bug-memory-crashes-after-suspect-ticks.md)
 - [Simulators stayed unreachable after a cut that outlasted the controller](bug-outdated-unreachable-simulators.md)
 - [A cluster that loses its controller at capacity stays at capacity](bug-stale-capacity-without-controller.md)
 - [A suspension outlasted the restarts that caused it](bug-suspension-outlasts-its-cause.md)

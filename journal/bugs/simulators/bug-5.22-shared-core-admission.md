@@ -8,7 +8,7 @@
 - **Rejected.** The earlier prototype's rule on late ticks, with which admission depends on other programs and on disks.
 - **Tests.** `Load.NodesThatTogetherSaturateSharedCoresRefuseArenas`, `Placement.SaturatedLeaderWakesNoArenaForAnEarlierToken`.
 - **Cost.** More refusals. The threshold is not calibrated, and an idle cluster admits for about 9 s after it is saturated.
-- **Related.** [Standby connections](bug-5.22-standbys-on-late-router.md) and [TLS surges](bug-5.22-tls-surge.md).
+- **Related.** [Standby connections](../routers/bug-5.22-standbys-on-late-router.md) and [TLS surges](../routers/bug-5.22-tls-surge.md).
 
 ## Admission followed a rise only after 20 s
 

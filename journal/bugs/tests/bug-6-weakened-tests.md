@@ -12,7 +12,7 @@
 | No restore under running nodes | The variant `restore` | Release 0.2.0, whose clients are never served again |
 | A revoked token only had to be refused in the end, and no foreign token was tried | No node may accept a token that it has refused. Forced recoveries and restores also try revoked and foreign tokens | Release 0.2.0, which accepts a lost link; a gateway that ignores the audience |
 | The simulation sent no command through a gateway | A third of the runs do, and `gateway.client_handed_over` is required | |
-| The simulation never checked a stale map | The schedule `stale_map` | [A bug](bug-stale-map-confirmed.md) |
+| The simulation never checked a stale map | The schedule `stale_map` | [A bug](../requests/bug-stale-map-confirmed.md) |
 | The test of an upgrade waited for the controller's growth before it wiped disks | `DemotedVoters.*` and `Storage.DataOfEveryReleaseSurvivesADiskLossAsSoonAsItIsServed` wipe them as soon as `wait` or `/readyz` succeeds | |
 | Spin omitted forced recovery | `tests/model/forced.pml` | The removal of each of six safeguards |
 
@@ -21,7 +21,7 @@ Each of the temporary faults ended its run with a missed wait, before the record
 
 **Second review.** Four later changes had lost checks, which are back:
 
-- `DemotedVoters` forced a recovery, which hid [a bug](bug-controller-grows-late.md).
+- `DemotedVoters` forced a recovery, which hid [a bug](../log-and-storage/bug-controller-grows-late.md).
 - `VersionOneViewer` no longer checked that a waiting view becomes live, or any spectator.
 - The test of a stalled epoch compared only the ends of its lists of commands and events.
 - `check_restored_history` allowed a restore to lack a teacher's action that was acknowledged before the backup.

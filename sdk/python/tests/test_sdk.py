@@ -288,29 +288,45 @@ class SignalHandlerTest(unittest.TestCase):
             self.arena.get_rover()
         run_query.assert_called_once()
 
-    def test_wait_without_a_timeout_raises_and_the_command_is_sent(self):
-        futures = []
-
+    def test_waits_without_a_timeout_return(self):
         def stop_rover():
-            futures.append(self.arena.drive(0, 0))
-            futures[0].result()
+            self.assertEqual(self.arena.drive(0, 0).result().status, "applied")
 
-        for handler in (stop_rover, self.arena.wait_for_tick):
-            with self.assertRaisesRegex(RuntimeError, "signal handler"):
-                self.interrupt_query(handler)
-        self.assertEqual(futures[0].result(TIMEOUT_S).status, "applied")
+        for handler in (stop_rover, self.arena.wait_for_tick, self.arena.wait_for_input_deadline):
+            self.interrupt_query(handler)
         self.arena.wait_for_tick()
 
-    def test_wait_with_a_timeout_names_the_cause(self):
-        for handler in (
-            lambda: self.arena.drive(0, 0).result(2),
-            lambda: self.arena.drive(0, 0).exception(2),
-            lambda: self.arena.wait_for_tick(timeout_s=2),
-        ):
-            with self.assertRaisesRegex(TimeoutError, "signal handler"):
-                self.interrupt_query(handler)
+    def test_waits_keep_their_timeout(self):
+        futures = []
 
-    @unittest.expectedFailure
+        def schedule_command():
+            futures.append(self.arena.drive(0, 0, tick=self.arena.tick_info.tick + 110))
+            return futures[-1]
+
+        for handler in (
+            lambda: schedule_command().result(0.01),
+            lambda: schedule_command().exception(0.01),
+            lambda: self.arena.wait_for_tick(100_000, timeout_s=0.01),
+        ):
+            with self.assertRaises(TimeoutError):
+                self.interrupt_query(handler)
+        self.assertEqual([future.result().status for future in futures], ["applied"] * 2)
+
+    def test_interrupted_command_gets_the_outcome_that_arrived_during_the_handler(self):
+        core = self.arena._connection._core
+        call, signals = core.call, [signal.SIGUSR1]
+
+        def interrupt_submission(name, *values):
+            result = call(name, *values)
+            if name == "submit_command" and signals:
+                signal.raise_signal(signals.pop())
+            return result
+
+        # Commands are applied in order, so the interrupted one has its outcome first.
+        signal.signal(signal.SIGUSR1, lambda *_: self.arena.drive(0, 0).result())
+        with mock.patch.object(core, "call", interrupt_submission):
+            self.assertEqual(self.arena.drive(1, 1).result(0).status, "applied")
+
     def test_handler_that_interrupts_a_query_gets_the_outcome_of_its_command(self):
         self.interrupt_query(
             lambda: self.assertEqual(self.arena.drive(0, 0).result(2).status, "applied")

@@ -4,9 +4,11 @@ import asyncio
 import atexit
 import contextlib
 import json
+import math
 import multiprocessing
 import os
 import secrets
+import selectors
 import socket as socket_module
 import threading
 import time
@@ -30,6 +32,10 @@ _CLOSE_TIMEOUT_S = 5
 _TOKEN_REJECTION_COUNT_MAX = 16
 _POLL_INTERVAL_MAX_MS = 1000.0
 _LOCK_POLL_INTERVAL_S = 0.0001
+_FUTURE_POLL_INTERVAL_S = 0.001
+# A call waits for input that may have been unread for this long. The view is stale at 230 ms.
+_INPUT_AGE_MAX_S = 0.1
+_INPUT_TIMEOUT_S = 1
 # A larger gain of the wall clock on the monotonic clock means that the machine slept.
 _CLOCK_JUMP_MIN_S = 0.05
 _EXIT_THREAD_NAME = "tickarena-exit"
@@ -41,6 +47,17 @@ def _get_credentials(join: dict[str, Any]) -> list[bytes]:
     return [join["token"].encode(), " ".join(join["router_urls"]).encode()]
 
 
+class _Selector(selectors.DefaultSelector):
+    def __init__(self) -> None:
+        super().__init__()
+        #: The event loop has handled the input that arrived before this monotonic time.
+        self.handled_time_s = self._select_time_s = time.monotonic()
+
+    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        self.handled_time_s, self._select_time_s = self._select_time_s, time.monotonic()
+        return super().select(timeout)
+
+
 class _EventLoop(asyncio.SelectorEventLoop):
     async def getaddrinfo(self, *arguments: Any, **keywords: Any) -> Any:
         lookup = partial(socket_module.getaddrinfo, *arguments, **keywords)
@@ -50,8 +67,8 @@ class _EventLoop(asyncio.SelectorEventLoop):
 class Connection:
     """Runs on its own thread, so that the view advances while a controller computes.
 
-    The public methods are thread-safe. A signal handler may interrupt any of them and close the
-    connection, whose thread then runs although the interrupted method holds the lock.
+    The public methods are thread-safe. A signal handler may interrupt any of them and wait. The
+    connection's thread then runs although the interrupted method holds the lock.
     """
 
     def __init__(self, base_url: str, join: dict[str, Any]) -> None:
@@ -64,8 +81,8 @@ class Connection:
         self._lock = threading.RLock()
         self._stop_condition = threading.Condition(self._lock)
         self._is_stopped = False
-        # Each of these waits releases the lock, even that of an interrupted query.
-        self._stop_wait_count = 0
+        # Counts the waits that have released the lock, even that of an interrupted query.
+        self._release_count = 0
         # Set while the connection's thread waits for the lock.
         self._is_lock_requested = False
         self._process_id = os.getpid()
@@ -78,13 +95,16 @@ class Connection:
         self.step_count = 0
         self._closure: TickarenaError | None = None
         self._commands: dict[int, Future[CommandOutcome]] = {}
+        # The outcomes that arrived before an interrupted submit_command() stored its future.
+        self._early_outcomes: dict[int, CommandOutcome] = {}
         self._saved_ticks: dict[int, int] = {}
         self._tick_waiters = TickWaiters(self._start_timer)
         self._deadline_waiters: list[Future[None]] = []
         self._wall_clock_lead = time.time() - time.monotonic()
         self._sockets: dict[int, Socket] = {}
         self._timer: asyncio.TimerHandle | None = None
-        self._loop = _EventLoop()
+        self._selector = _Selector()
+        self._loop = _EventLoop(self._selector)
         self._close_event = asyncio.Event()
         self._rejoin_event = asyncio.Event()
         self._session_event = threading.Event()
@@ -100,6 +120,13 @@ class Connection:
         return self._tick_waiters.tick_info
 
     def get_status(self) -> str:
+        if (status := self._read_status()) != "stale":
+            return status
+        # This thread may have lost the GIL since get_lock(), while frames arrived.
+        self._wait_for_input(age_max_s=0)
+        return self._read_status()
+
+    def _read_status(self) -> str:
         with self.get_lock():
             if self._closure:
                 return "closed"
@@ -118,44 +145,51 @@ class Connection:
         An RLock is unfair, so a loop of calls would starve that thread. If it is waiting, this
         returns only once it has the lock. Polling holds nothing that a signal handler could need.
         """
-        while (
-            self._is_lock_requested
-            and not self._lock._is_owned()  # type: ignore[attr-defined]
-            and os.getpid() == self._process_id
-        ):
+        self._wait_for_input(_INPUT_AGE_MAX_S)
+        while self._is_lock_requested and self._can_yield():
             time.sleep(_LOCK_POLL_INTERVAL_S)
         return self._lock
 
-    def check_wait(self, timeout_s: float | None) -> None:
-        """Raises if this thread holds the lock, because no outcome or tick can arrive then."""
-        if self._lock._is_owned():  # type: ignore[attr-defined]
-            error_type = RuntimeError if timeout_s is None else TimeoutError
-            raise error_type(
-                "cannot wait in a signal handler that interrupted a call of the same client; "
-                "its commands are sent once the handler ends or calls close()"
-            )
+    def release_lock_for(self, future: "Future[Any]", timeout_s: float | None) -> float | None:
+        """Precedes a wait for `future`, and returns what remains of `timeout_s`.
+
+        A signal handler may have interrupted a call that holds the lock, without which no outcome
+        or tick can arrive. This then releases the lock until `future` is done or the timeout.
+        """
+        if not self._owns_lock():
+            return timeout_s
+        self._release_count += 1
+        deadline_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        while not future.done() and time.monotonic() < deadline_s:
+            self._stop_condition.wait(_FUTURE_POLL_INTERVAL_S)
+        return 0
 
     def run_query(self, name: str, *values: float) -> Sequence[float]:
         with self.get_lock():
             return self._core.call_for_numbers(name, *values)
 
     def read_one_tick(self, read: Callable[[], _Value]) -> _Value:
-        """Calls `read` under the lock, and again if a signal handler's close() released that."""
+        """Calls `read` under the lock, and again if a signal handler's wait released that."""
         with self.get_lock():
             while True:
-                wait_count = self._stop_wait_count
+                release_count = self._release_count
                 value = read()
-                if wait_count == self._stop_wait_count:
+                if release_count == self._release_count:
                     return value
 
     def submit_command(self, text: str, tick: int) -> "Future[CommandOutcome]":
-        future: Future[CommandOutcome] = CallbackFuture(self._callback_thread, self.check_wait)
+        future: Future[CommandOutcome] = CallbackFuture(
+            self._callback_thread, self.release_lock_for
+        )
         with self.get_lock():
             if error := self._closure:
                 future.set_result(CommandOutcome("refused", code=error.code, message=error.message))
             else:
-                number = self._core.call("submit_command", self._get_time_ms(), text.encode(), tick)
-                self._commands[int(number)] = future
+                now_ms = self._get_time_ms()
+                command_id = int(self._core.call("submit_command", now_ms, text.encode(), tick))
+                self._commands[command_id] = future
+                if outcome := self._early_outcomes.pop(command_id, None):
+                    self._resolve_command(command_id, outcome)
                 self._schedule_callback(self._dispatch_events)
                 if self._is_stopped:
                     self._resolve_remaining_commands()
@@ -218,9 +252,33 @@ class Connection:
         # Unlike Thread.join(), this releases the lock of a method that a signal interrupted.
         with self._lock:
             if self.is_running() and not self._is_stopped:
-                self._stop_wait_count += 1
+                self._release_count += 1
                 self._stop_condition.wait_for(lambda: self._is_stopped, 2 * _CLOSE_TIMEOUT_S)
         self._callback_thread.wait_until_stopped(_CLOSE_TIMEOUT_S)
+
+    def _owns_lock(self) -> bool:
+        return bool(self._lock._is_owned())  # type: ignore[attr-defined]
+
+    def _can_yield(self) -> bool:
+        """Returns True if the connection's thread can run while this one sleeps."""
+        return (
+            not self._owns_lock()
+            and os.getpid() == self._process_id
+            and threading.current_thread() is not self._thread
+        )
+
+    def _wait_for_input(self, age_max_s: float) -> None:
+        """Lets the connection's thread catch up if computing threads have kept the GIL from it."""
+        start_time_s = time.monotonic()
+        while (
+            self._selector.handled_time_s < start_time_s - age_max_s
+            and time.monotonic() < start_time_s + _INPUT_TIMEOUT_S
+            and not self._closure
+            and self._can_yield()
+        ):
+            # A loop without input must iterate to show that it has none.
+            self._schedule_callback(lambda: None)
+            time.sleep(_LOCK_POLL_INTERVAL_S)
 
     @contextlib.contextmanager
     def _lock_with_priority(self) -> Iterator[None]:
@@ -373,9 +431,10 @@ class Connection:
 
     def _resolve_command(self, command_id: int, outcome: CommandOutcome) -> None:
         self._saved_ticks.pop(command_id, None)
-        # An interrupted submit_command() has not stored its future yet.
         if future := self._commands.pop(command_id, None):
             future.set_result(outcome)
+        else:
+            self._early_outcomes[command_id] = outcome
 
     def _resolve_remaining_commands(self) -> None:
         for command_id in list(self._commands):

@@ -5,9 +5,10 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 _Value = TypeVar("_Value")
+_WaitHook = Callable[[Future[Any], float | None], float | None]
 
 
 def create_future() -> "Future[_Value]":
@@ -64,24 +65,20 @@ class CallbackThread:
 class CallbackFuture(Future[_Value]):
     """Cannot be cancelled. The callbacks that wait for it run on `thread`.
 
-    `check_wait` gets the timeout of each call that would block, and may raise.
+    `prepare_wait` gets the future and the timeout of each wait, and returns the remaining timeout.
     """
 
-    def __init__(self, thread: CallbackThread, check_wait: Callable[[float | None], None]) -> None:
+    def __init__(self, thread: CallbackThread, prepare_wait: _WaitHook) -> None:
         super().__init__()
         self._callback_thread = thread
-        self._check_wait = check_wait
+        self._prepare_wait = prepare_wait
         self.set_running_or_notify_cancel()
 
     def result(self, timeout: float | None = None) -> _Value:
-        if not self.done():
-            self._check_wait(timeout)
-        return super().result(timeout)
+        return super().result(self._prepare_wait(self, timeout))
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        if not self.done():
-            self._check_wait(timeout)
-        return super().exception(timeout)
+        return super().exception(self._prepare_wait(self, timeout))
 
     def add_done_callback(self, fn: Callable[["Future[_Value]"], object]) -> None:
         # For a future that is done, the base class calls `fn` and logs its exception.

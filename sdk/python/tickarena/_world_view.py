@@ -29,7 +29,7 @@ _JOINT_KINDS = get_args(JointKind)
 # The layouts are those of src/client/binding/view_queries.hpp.
 _BODY_COLUMN_COUNT = 9
 _BODY_SHAPE_COLUMN = 2
-_JOINT_COLUMN_COUNT = 9
+_JOINT_COLUMN_COUNT = 10
 
 
 def convert_body_id(body_id: int | None) -> float:
@@ -53,7 +53,7 @@ def _read_body(row: Sequence[float]) -> Body:
 
 def _read_joint(row: Sequence[float]) -> Joint:
     joint_id, kind, owner_id, body_a, body_b = map(int, row[:5])
-    return Joint(joint_id, _JOINT_KINDS[kind], owner_id, body_a, body_b, *_read_vectors(row[5:]))
+    return Joint(joint_id, _JOINT_KINDS[kind], owner_id, body_a, body_b, *_read_vectors(row[5:9]))
 
 
 class WorldView(ABC):

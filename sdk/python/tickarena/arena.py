@@ -28,10 +28,8 @@ class Arena(Participant["Future[CommandOutcome]"]):
     def wait_for_tick(self, tick_count: int = 1, timeout_s: float | None = None) -> TickInfo:
         """Blocks until the view has advanced. Raises TickarenaError once the client is closed."""
         future = self._connection.wait_for_tick(tick_count)
-        if not future.done():
-            self._connection.check_wait(timeout_s)
         try:
-            return future.result(timeout_s)
+            return future.result(self._connection.release_lock_for(future, timeout_s))
         except TimeoutError:
             self._connection.skip_catch_up(future)
         return future.result(0)
@@ -52,8 +50,8 @@ class Arena(Participant["Future[CommandOutcome]"]):
 
         Returns at most 30 times per second. Raises TickarenaError once the client is closed.
         """
-        self._connection.check_wait(None)
-        self._connection.wait_for_input_deadline().result()
+        future = self._connection.wait_for_input_deadline()
+        future.result(self._connection.release_lock_for(future, None))
 
     def wait_for_reading(
         self, tick_count: int = 1, timeout_s: float | None = None

@@ -76,6 +76,8 @@ export interface Joint {
   /** In the frame of the respective body. */
   anchorA: Vector;
   anchorB: Vector;
+  /** False in the ticks of engine versions 1 to 3. */
+  hasMotor: boolean;
 }
 
 export interface JointDetails {

@@ -25,7 +25,7 @@ export const BodyColumn = {
   halfHeight: 8,
 } as const;
 export const BODY_COLUMN_COUNT = 9;
-const JOINT_COLUMN_COUNT = 9;
+const JOINT_COLUMN_COUNT = 10;
 
 /** WebAssembly would read `null`, `""` and booleans as 0 or 1. NaN is the id of no body. */
 export function convertBodyId(bodyId: number): number {
@@ -110,6 +110,7 @@ export abstract class WorldView {
       bodyB: row[4],
       anchorA: readVector(row, 5),
       anchorB: readVector(row, 7),
+      hasMotor: row[9] !== 0,
     }));
   }
 

@@ -1,5 +1,8 @@
 #include "app/cli/drain_commands.hpp"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
 #include <chrono>
 #include <thread>
 
@@ -81,6 +84,27 @@ Result<void> drain_node(ApiClient& client, const DrainOptions& options, bool pri
 Result<void> remove_node(ApiClient& client, uint32_t node_id, bool prints_json) {
   TICKARENA_RETURN_IF_ERROR(request_json(client, "DELETE", fmt::format("/v1/nodes/{}", node_id)));
   return print_object(Json{{"node_id", node_id}, {"state", "removed"}}, prints_json);
+}
+
+Result<void> replace_controller(ApiClient& client, const DrainOptions& options, bool prints_json) {
+  TICKARENA_RETURN_IF_ERROR(
+      request_json(client, "POST", fmt::format("/v1/nodes/{}/replace-controller", options.node_id),
+                   Json{{"replacement_node_id", options.replacement_node_id}}));
+  const auto get_host_ids = [](const Json& cluster) {
+    return cluster.at("partitions").at(0).at("member_node_ids").get<std::vector<uint32_t>>();
+  };
+  const auto find_obstacle = [&](const Json& cluster) {
+    const std::vector<uint32_t> host_ids = get_host_ids(cluster);
+    return std::ranges::count(host_ids, options.node_id) > 0 ||
+                   std::ranges::count(host_ids, options.replacement_node_id) == 0
+               ? fmt::format("the controller's members are [{}]", fmt::join(host_ids, ", "))
+               : "";
+  };
+  return print_object(poll_until_clear(client, "/v1/cluster", options.timeout_s, find_obstacle)
+                          .map([&](const Json& cluster) {
+                            return Json{{"controller_node_ids", get_host_ids(cluster)}};
+                          }),
+                      prints_json);
 }
 
 Result<void> wait_for_redundancy(ApiClient& client, uint32_t timeout_s, bool prints_json) {

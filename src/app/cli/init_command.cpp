@@ -124,6 +124,7 @@ Result<std::vector<PlannedNode>> plan_nodes(const InitOptions& options) {
   }
   ClusterConfig cluster{.id = "cluster-" + generate_token_key().substr(0, 8), .ca_file = "ca.crt"};
   cluster.replication_factor = options.replication_factor;
+  cluster.partition_count_min = options.partition_count_min;
   for (const PlannedNode& node : nodes | std::views::take(options.replication_factor)) {
     cluster.controllers.push_back({node.config.node_id, node.config.peer_address});
   }

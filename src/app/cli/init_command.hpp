@@ -18,6 +18,7 @@ struct InitOptions {
   std::map<NodeRole, std::vector<std::string>> role_hosts;
   /// Also the number of sequencers that host the controller.
   uint32_t replication_factor = 3;
+  uint32_t partition_count_min = 0;
   std::string state_directory = "/var/lib/tickarena";
   /// A sequencer's peer port. Simulators, routers and gateways use the next three.
   uint16_t peer_port = 7001;

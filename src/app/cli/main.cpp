@@ -31,6 +31,9 @@
 namespace tickarena::cli {
 namespace {
 
+constexpr const char* kPartitionsHelp =
+    "Least number of partitions: four per sequencer that the cluster may grow to";
+
 constexpr int kExitCodeFailure = 1;
 constexpr int kExitCodeUsage = 2;
 
@@ -227,6 +230,7 @@ class CommandLine {
     command.add_option("--simulators", up_.simulator_count, "Simulator processes, at least 2");
     command.add_option("--gateways", up_.gateway_count, "Gateway processes");
     command.add_option("--routers", up_.router_count, "Router processes");
+    command.add_option("--partitions", up_.partition_count_min, kPartitionsHelp);
     add_json_flag(command);
   }
 
@@ -579,6 +583,9 @@ class CommandLine {
     CLI::App& remove = add_api_command(
         app_, "remove", "Remove a drained and stopped node from the cluster",
         [this](ApiClient& client) { return remove_node(client, drain_.node_id, prints_json_); });
+    CLI::App& replace = add_api_command(
+        app_, "replace-controller", "Move a node's member of the controller to another sequencer",
+        [this](ApiClient& client) { return replace_controller(client, drain_, prints_json_); });
     CLI::App& wait = add_api_command(
         app_, "wait", "Wait for full redundancy, as between the steps of a rolling restart",
         [this](ApiClient& client) {
@@ -591,10 +598,12 @@ class CommandLine {
           return print_object(request_json(client, "POST", "/v1/cluster/finalize-upgrade"),
                               prints_json_);
         });
-    for (CLI::App* command : {&drain, &remove}) {
+    for (CLI::App* command : {&drain, &remove, &replace}) {
       command->add_option("node", drain_.node_id, "Node id, as in `tickarena status`")->required();
     }
-    for (CLI::App* command : {&drain, &wait}) {
+    replace.add_option("replacement", drain_.replacement_node_id, "Id of a running sequencer")
+        ->required();
+    for (CLI::App* command : {&drain, &replace, &wait}) {
       command->add_option("--timeout-s", drain_.timeout_s, "Fail after this many seconds")
           ->capture_default_str();
     }
@@ -703,6 +712,7 @@ class CommandLine {
         .add_option("--replication-factor", init_.replication_factor,
                     "Members of each partition and of the controller")
         ->check(CLI::IsMember({3, 5}));
+    command.add_option("--partitions", init_.partition_count_min, kPartitionsHelp);
     command.add_option("--state-directory", init_.state_directory,
                        "Parent of each sequencer's data directory, on its host");
     command
@@ -724,7 +734,7 @@ class CommandLine {
     CLI::Option* adds_nodes =
         command.add_flag("--add", init_.adds_nodes,
                          "Add the nodes to the cluster in --output-directory, with its settings");
-    for (const char* name : {"--state-directory", "--peer-port", "--metrics-port",
+    for (const char* name : {"--partitions", "--state-directory", "--peer-port", "--metrics-port",
                              "--metrics-trusted-network", "--gateway-port", "--router-port",
                              "--domain", "--proxy-address", "--replication-factor"}) {
       adds_nodes->excludes(name);

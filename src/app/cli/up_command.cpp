@@ -8,6 +8,7 @@
 #include "app/local_cluster/cluster_directory.hpp"
 #include "base/text_file.hpp"
 #include "history/records/owner_homes.hpp"
+#include "net/api_message.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -127,12 +128,9 @@ Result<void> register_keys(LocalCluster& cluster) {
 
 /// Fails while a partition is indexing its owners' arenas, as after an upgrade.
 Result<void> check_home_partitions(LocalCluster& cluster, const NodeConfig& gateway) {
-  auto endpoint = cluster.get_admin_endpoint(gateway.node_id);
-  const auto send_request = [&](const std::string& target) {
-    return ApiClient::create(endpoint).and_then(
-        [&](const auto& client) { return request_json(*client, "GET", target); });
-  };
-  const Result<Json> status = send_request("/v1/cluster");
+  const auto client = ApiClient::create(cluster.get_admin_endpoint(gateway.node_id));
+  TICKARENA_RETURN_IF_ERROR(client);
+  const Result<Json> status = request_json(**client, "GET", "/v1/cluster");
   TICKARENA_RETURN_IF_ERROR(status);
   // The list includes the controller.
   const size_t partition_count = status->at("partitions").size() - 1;
@@ -143,8 +141,8 @@ Result<void> check_home_partitions(LocalCluster& cluster, const NodeConfig& gate
       const auto token =
           issue_token(gateway, {.role = Role::kTeacher, .subject = subject}, kLinkLifetime);
       TICKARENA_RETURN_IF_ERROR(token);
-      endpoint.token = *token;
-      TICKARENA_RETURN_IF_ERROR(send_request("/v1/arenas?limit=1"));
+      TICKARENA_RETURN_IF_ERROR((*client)->send_request(
+          make_api_request("GET", "/v1/arenas?limit=1", *token, {}), kRequestTimeout));
     }
   }
   return {};

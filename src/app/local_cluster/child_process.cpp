@@ -4,11 +4,13 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <csignal>
 #include <cstring>
+#include <tuple>
 
 #include "base/text_file.hpp"
 
@@ -28,7 +30,8 @@ bool request_kill_on_hangup() {
 
 /// Runs between fork() and exec(), so it makes only async-signal-safe calls.
 [[noreturn]] void execute_child(char* const* arguments, int input, int output,
-                                const cpu_set_t* cpus) {
+                                const cpu_set_t* cpus, int nice_increment) {
+  std::ignore = nice(nice_increment);
   sigset_t no_signals;
   sigemptyset(&no_signals);
   if (dup2(input, STDIN_FILENO) >= 0 && dup2(output, STDOUT_FILENO) >= 0 &&
@@ -79,7 +82,7 @@ Result<std::unique_ptr<ChildProcess>> ChildProcess::spawn(const ChildProcessOpti
   }
   if (process_id == 0) {
     execute_child(arguments.data(), read_end.get(), output.get(),
-                  options.cpu_affinity.empty() ? nullptr : &cpus);
+                  options.cpu_affinity.empty() ? nullptr : &cpus, options.nice_increment);
   }
   return std::unique_ptr<ChildProcess>(new ChildProcess(process_id, std::move(write_end)));
 }

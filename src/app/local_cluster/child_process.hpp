@@ -20,6 +20,8 @@ struct ChildProcessOptions {
   std::filesystem::path output_file;
   /// Empty: the caller's CPUs.
   std::vector<int> cpu_affinity;
+  /// Added to the caller's nice value.
+  int nice_increment = 0;
 };
 
 /// A process in its own process group, so that Ctrl-C in a terminal reaches only its parent. It is

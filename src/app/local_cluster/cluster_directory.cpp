@@ -222,6 +222,7 @@ class DirectoryBuilder {
         load_or_create_file(root_ / "cluster_id", "local-" + generate_token_key().substr(0, 8));
     TICKARENA_RETURN_IF_ERROR(cluster_id);
     const ClusterConfig cluster{.id = *cluster_id,
+                                .partition_count_min = options_.partition_count_min,
                                 .ca_file = options_.uses_peer_tls ? root_ / "ca.crt" : "",
                                 .instance_id = choose_instance_id()};
     for (LocalNode& node : directory_.nodes) {

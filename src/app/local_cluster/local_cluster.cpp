@@ -16,6 +16,40 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kStopTimeout = 5s;
+constexpr Duration kFirstLogLineTimeout = 10s;
+constexpr size_t kSmallNodeCountMax = 64;
+/// A host of the controller works for every node, but a saturated machine gives it the share of
+/// one. In a larger cluster, the other nodes therefore run at a lower priority.
+constexpr int kLowPriorityNiceIncrement = 15;
+
+bool hosts_controller(const NodeConfig& config) {
+  return std::ranges::count(config.cluster.controllers, config.node_id,
+                            &ControllerConfig::node_id) > 0;
+}
+
+/// Starts enough nodes for the controller to see a large cluster, whose partitions it then creates
+/// together. Returns once each has logged its start or its failure.
+Result<void> start_nodes_before_controller(LocalCluster& cluster) {
+  const auto get_size = [](const std::filesystem::path& path) {
+    std::error_code error;
+    const uintmax_t size = std::filesystem::file_size(path, error);
+    return error ? 0 : size;
+  };
+  std::map<std::filesystem::path, uintmax_t> log_sizes;
+  for (const LocalNode& node : cluster.get_nodes()) {
+    if (!hosts_controller(node.config) && log_sizes.size() < kSmallNodeCountMax) {
+      log_sizes[node.log_file] = get_size(node.log_file);
+      TICKARENA_RETURN_IF_ERROR(cluster.restart_node(node.config.node_id));
+    }
+  }
+  const auto deadline = Clock::now() + kFirstLogLineTimeout;
+  for (const auto& [path, size] : log_sizes) {
+    while (get_size(path) == size && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+  return {};
+}
 
 std::string read_last_line(const std::filesystem::path& path) {
   std::ifstream file(path);
@@ -43,8 +77,13 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalClusterOpti
                       result.error().message);
   }
   std::unique_ptr<LocalCluster> cluster(new LocalCluster(options, std::move(*directory)));
+  if (cluster->get_nodes().size() > kSmallNodeCountMax) {
+    TICKARENA_RETURN_IF_ERROR(start_nodes_before_controller(*cluster));
+  }
   for (const LocalNode& node : cluster->get_nodes()) {
-    TICKARENA_RETURN_IF_ERROR(cluster->restart_node(node.config.node_id));
+    if (!cluster->get_process_id(node.config.node_id)) {
+      TICKARENA_RETURN_IF_ERROR(cluster->restart_node(node.config.node_id));
+    }
   }
   return cluster;
 }
@@ -184,10 +223,13 @@ Result<void> LocalCluster::restart_node(NodeId node_id) {
   const std::lock_guard lock(mutex_);
   processes_.erase(node_id);
   terminated_ids_.erase(node_id);
+  const bool has_low_priority =
+      get_nodes().size() > kSmallNodeCountMax && !hosts_controller(node.config);
   auto process =
       ChildProcess::spawn({.arguments = {options_.executable, "node", "--config", node.config_file},
                            .output_file = node.log_file,
-                           .cpu_affinity = options_.cpu_affinity[node.config.role]});
+                           .cpu_affinity = options_.cpu_affinity[node.config.role],
+                           .nice_increment = has_low_priority ? kLowPriorityNiceIncrement : 0});
   TICKARENA_RETURN_IF_ERROR(process);
   processes_.emplace(node_id, std::move(*process));
   return {};
@@ -219,6 +261,8 @@ void LocalCluster::stop() {
     while (!process->poll_exit() && Clock::now() < deadline) {
       std::this_thread::sleep_for(kPollInterval);
     }
+    // The destructors wait for one process at a time, which the others would slow down.
+    process->send_signal(SIGKILL);
   }
   processes_.clear();
 }

@@ -26,6 +26,7 @@ struct LocalClusterOptions {
   std::filesystem::path executable;
   /// Holds the keys and one directory per node. An existing cluster in it is started again.
   std::filesystem::path data_directory;
+  uint32_t partition_count_min = 0;
   uint32_t sequencer_count = 3;
   uint32_t simulator_count = 3;
   uint32_t gateway_count = 2;

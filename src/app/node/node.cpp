@@ -115,14 +115,14 @@ Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resou
   auto log_host = LogHost::open(environment_, network_, resources.log_options);
   TICKARENA_RETURN_IF_ERROR(log_host);
   log_host_ = std::move(*log_host);
+  cluster_.set_history_store(*log_host_);
+  hosts_file_ = std::make_unique<ControllerHostsFile>(environment_, cluster_);
   operator_service_ =
       std::make_unique<OperatorService>(environment_, network_, cluster_, *log_host_);
-  if (std::ranges::count(config.cluster.controllers, config.node_id, &ControllerConfig::node_id) >
-      0) {
-    resources.controller_options.replication_factor = config.cluster.replication_factor;
-    controller_ = std::make_unique<Controller>(environment_, network_, cluster_, *log_host_,
-                                               resources.controller_options);
-  }
+  resources.controller_options.replication_factor = config.cluster.replication_factor;
+  resources.controller_options.partition_count_min = config.cluster.partition_count_min;
+  controller_ = std::make_unique<Controller>(environment_, network_, cluster_, *log_host_,
+                                             resources.controller_options);
   resources.sequencer_options.arena_retention =
       std::chrono::seconds(24h) * config.retention.arena_days;
   if (const uint64_t hours = config.retention.history_hours; hours != 0) {

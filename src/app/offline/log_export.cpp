@@ -4,7 +4,7 @@
 #include "base/compression.hpp"
 #include "base/hash.hpp"
 #include "base/text_file.hpp"
-#include "history/backup/backup_directory.hpp"
+#include "history/backup/entry_writer.hpp"
 #include "history/records/history_chunk.hpp"
 #include "history/records/session_records.hpp"
 #include "log/consensus/log_store.hpp"
@@ -93,17 +93,18 @@ struct LogExporter {
   BackupManifest manifest{.is_export = true};
   LogExport result;
 
-  Result<void> write_arena(const ReplayedPartition& partition, pb::ArenaRecord arena) {
-    const std::string entry = BackupDirectory::get_entry_name(summarize_arena(arena));
+  Result<void> write_arena(const ReplayedPartition& partition, pb::ArenaRecord arena,
+                           EntryWriter& writer) {
+    StagedEntry entry{.name = BackupDirectory::get_entry_name(summarize_arena(arena))};
     for (const std::string& name : list_arena_blobs(arena)) {
       TICKARENA_RETURN_IF_ERROR(
           partition.read_frame(name, &arena).and_then([&](const Bytes& frame) {
-            return backup.write_blob(entry, name, frame);
+            return writer.write_blob(entry, name, frame);
           }));
     }
     arena.clear_packs();
-    manifest.revisions[entry] = get_revision(arena);
-    return backup.commit_record(entry, arena);
+    manifest.revisions[entry.name] = get_revision(arena);
+    return writer.commit_record(std::move(entry), arena);
   }
 
   Result<void> export_partition(PartitionId partition_id, const raft::StoredPartition& stored) {
@@ -125,7 +126,9 @@ struct LogExporter {
       committed_ticks[{arena.arena_id()}] = {arena.committed_tick()};
     }
     TICKARENA_RETURN_IF_ERROR(partition.replay_through(log.get_last_index()));
-    for (const pb::ArenaDescription& arena : partition.list_arenas()) {
+    const std::vector<pb::ArenaDescription> arenas = partition.list_arenas();
+    EntryWriter writer(backup, arenas.size());
+    for (const pb::ArenaDescription& arena : arenas) {
       const ArenaId arena_id{arena.arena_id()};
       const Result<pb::ArenaRecord> record = make_backup_record(partition, arena_id);
       if (!record && record.error().code == ErrorCode::kUnavailable) {
@@ -135,14 +138,14 @@ struct LogExporter {
         result.losses.push_back(fmt::format("arena_id={}: {}", arena_id, record.error().message));
         continue;
       }
-      TICKARENA_RETURN_IF_ERROR(write_arena(partition, *record));
+      TICKARENA_RETURN_IF_ERROR(write_arena(partition, *record, writer));
       result.arenas.push_back({arena_id,
                                arena.owner(),
                                arena.name(),
                                {arena.committed_tick()},
                                committed_ticks[arena_id]});
     }
-    return {};
+    return writer.flush();
   }
 };
 

@@ -147,11 +147,7 @@ size_t tickarena_get_body(TickarenaHandle* handle, double body_id) {
 }
 
 size_t tickarena_get_joints(TickarenaHandle* handle) {
-  return handle->output_query([](const view::View& view, Numbers& output) {
-    for (const view::Joint& joint : view.get_joints()) {
-      append_joint(joint, output);
-    }
-  });
+  return handle->output_query(append_joints);
 }
 
 size_t tickarena_cast_ray(TickarenaHandle* handle, double x, double y, double angle, double length,

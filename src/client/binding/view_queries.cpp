@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "simulation/formats/units.hpp"
+#include "simulation/view/motor_list.hpp"
 
 namespace tickarena::binding {
 namespace {
@@ -214,11 +215,16 @@ void append_vertices(const view::Body& body, Numbers& output) {
   }
 }
 
-void append_joint(const view::Joint& joint, Numbers& output) {
-  append_numbers(output, joint.id.value, joint.kind, joint.owner.value, joint.body_a.value,
-                 joint.body_b.value);
-  append_vector(joint.anchor_a, output);
-  append_vector(joint.anchor_b, output);
+void append_joints(const view::View& view, Numbers& output) {
+  const std::vector<JointId> motor_ids =
+      view::decode_motor_list(view.get_extension(view::ExtensionId::kMotors));
+  for (const view::Joint& joint : view.get_joints()) {
+    append_numbers(output, joint.id.value, joint.kind, joint.owner.value, joint.body_a.value,
+                   joint.body_b.value);
+    append_vector(joint.anchor_a, output);
+    append_vector(joint.anchor_b, output);
+    append_numbers(output, std::ranges::binary_search(motor_ids, joint.id));
+  }
 }
 
 void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output) {

@@ -22,8 +22,9 @@ void append_body(const view::Body& body, const view::Pose& pose, Numbers& output
 /// Appends x and y of each vertex, in the body's frame.
 void append_vertices(const view::Body& body, Numbers& output);
 
-/// Appends id, kind, owner, body_a, body_b, anchor_a (x, y) and anchor_b (x, y).
-void append_joint(const view::Joint& joint, Numbers& output);
+/// Appends id, kind, owner, body_a, body_b, anchor_a (x, y), anchor_b (x, y) and has_motor of each
+/// joint.
+void append_joints(const view::View& view, Numbers& output);
 
 struct Ray {
   double x = 0;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "client/core/command_session.hpp"
 #include "client/core/result_matcher.hpp"
 #include "client/core/view_session.hpp"
@@ -15,6 +16,8 @@ class ArenaObserver : public CommandObserver, public ViewObserver {
   /// Follows on_command_acknowledged(), and the on_view_update() that reaches the command's tick
   /// unless the arena is suspended.
   virtual void on_command_applied(const AppliedCommand& /*command*/) {}
+  /// Announces a message, for an observer of thousands of clients. Not called for kObject.
+  virtual void prefetch_state(PrefetchStage /*stage*/) const {}
 };
 
 struct ArenaClientOptions {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/limits.hpp"
+#include "base/prefetch.hpp"
 #include "base/random.hpp"
 #include "base/token_bucket.hpp"
 #include "client/core/path_interfaces.hpp"
@@ -100,6 +101,9 @@ class CommandSession final : public PathObserver {
   /// Returns the log generation of the participant id, and of the ticks in acknowledgements.
   [[nodiscard]] LogGeneration get_generation() const { return generation_; }
   [[nodiscard]] size_t get_unresolved_count() const { return sent_.size() + unsent_.size(); }
+  void prefetch_oldest_command() const {
+    prefetch_object(sent_.empty() ? nullptr : &*sent_.begin());
+  }
   /// The result is valid only if this session sends nothing afterwards.
   [[nodiscard]] SessionCheckpoint save_checkpoint() const;
 

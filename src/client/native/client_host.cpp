@@ -33,28 +33,51 @@ void ClientHost::on_websocket_opened(StreamId stream_id) {
   socket.driver_.request_poll();
 }
 
-void ClientHost::Recipient::prefetch_state() const {
-  prefetch_object(driver);
-  if (sends_commands) {
-    prefetch_object(client);
-  } else {
-    prefetch_object(&client->get_view_session());
+void ClientHost::Recipient::prefetch_state(PrefetchStage stage) const {
+  if (stage == PrefetchStage::kObject) {
+    prefetch_object(driver);
+    if (sends_commands) {
+      prefetch_object(client);
+    } else {
+      prefetch_object(&client->get_view_session());
+    }
+    prefetch_bytes(observer, kObserverBytes);
+    return;
   }
-  prefetch_bytes(observer, kObserverBytes);
-}
-
-void ClientHost::Recipient::prefetch_view() const {
-  if (const view::View* view = client->get_view_session().get_view()) {
-    view->prefetch(PrefetchStage::kHeaders);
-    view->prefetch(PrefetchStage::kNeighbors);
-    view->prefetch(PrefetchStage::kLists);
+  if (stage == PrefetchStage::kHeaders && sends_commands) {
+    client->get_command_session()->prefetch_oldest_command();
   }
+  // A decoder does not read the elements that an encoder does.
+  if (const view::View* view = client->get_view_session().get_view();
+      view != nullptr && stage != PrefetchStage::kElements) {
+    view->prefetch(stage);
+  }
+  observer->prefetch_state(stage);
 }
 
 void ClientHost::prefetch_messages(std::span<const StreamId> stream_ids) {
-  for (const StreamId stream_id : stream_ids) {
-    if (const auto entry = recipients_.find(stream_id); entry != recipients_.end()) {
-      entry->second.prefetch_state();
+  ready_stream_ids_.assign(stream_ids.begin(), stream_ids.end());
+  read_index_ = prefetch_index_ = 0;
+  advance_prefetching(kPrefetchStageCount);
+}
+
+void ClientHost::prefetch_next_streams(StreamId stream_id) {
+  while (read_index_ < ready_stream_ids_.size() && ready_stream_ids_[read_index_] != stream_id) {
+    ++read_index_;
+  }
+  // The last stage of the next stream overlaps the system call that reads it.
+  advance_prefetching(read_index_ + 1 + kPrefetchStageCount);
+}
+
+void ClientHost::advance_prefetching(size_t end_index) {
+  for (; prefetch_index_ < end_index; ++prefetch_index_) {
+    for (size_t stage = 0; stage < kPrefetchStageCount; ++stage) {
+      if (const size_t index = prefetch_index_ - stage; index < ready_stream_ids_.size()) {
+        if (const auto entry = recipients_.find(ready_stream_ids_[index]);
+            entry != recipients_.end()) {
+          entry->second.prefetch_state(static_cast<PrefetchStage>(stage));
+        }
+      }
     }
   }
 }
@@ -72,7 +95,7 @@ void ClientHost::on_websocket_message(StreamId stream_id, ByteView message) {
   }
   DriverSocket& socket = *entry->second.socket;
   if (is_first_message) {
-    entry->second.prefetch_view();
+    prefetch_next_streams(stream_id);
     receiving_driver_ = &socket.driver_;
     receiving_stream_id_ = stream_id;
     detect_clock_suspension(now);

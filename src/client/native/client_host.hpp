@@ -16,7 +16,7 @@ class ClientDriver;
 class DriverSocket;
 
 /// The WebSockets and timers of any number of NativeClients on one event loop. Its cost per
-/// iteration does not depend on their number.
+/// iteration is logarithmic in their number.
 class ClientHost final : private WebSocketHandler, private Poller {
  public:
   /// Registers with `environment`, so it must live until the event loop stops. It must also outlive
@@ -37,8 +37,7 @@ class ClientHost final : private WebSocketHandler, private Poller {
     const client::ArenaObserver* observer;
     bool sends_commands;
 
-    void prefetch_state() const;
-    void prefetch_view() const;
+    void prefetch_state(PrefetchStage stage) const;
   };
 
   void on_websocket_opened(StreamId stream_id) override;
@@ -47,6 +46,10 @@ class ClientHost final : private WebSocketHandler, private Poller {
   void on_websocket_closed(StreamId stream_id, uint16_t code) override;
   Instant poll() override;
 
+  /// Advances the prefetching for the streams that are read after `stream_id`.
+  void prefetch_next_streams(StreamId stream_id);
+  /// Raises `prefetch_index_` to `end_index`. Each stage is one stream behind the previous one.
+  void advance_prefetching(size_t end_index);
   /// Polls the client that got the last messages, once for all of them.
   void finish_messages();
   /// Compares the wall clock with the monotonic one, which stops while the machine sleeps.
@@ -55,6 +58,12 @@ class ClientHost final : private WebSocketHandler, private Poller {
   Environment& environment_;
   WebSocketTransport transport_;
   boost::unordered_flat_map<StreamId, Recipient, std::hash<StreamId>> recipients_;
+  /// The streams that have input, in the order in which they are read.
+  std::vector<StreamId> ready_stream_ids_;
+  /// The indexes in it of the stream that is being read, and of the next for
+  /// PrefetchStage::kObject.
+  size_t read_index_ = 0;
+  size_t prefetch_index_ = 0;
   /// Null unless a client has got messages since its last poll.
   ClientDriver* receiving_driver_ = nullptr;
   StreamId receiving_stream_id_;

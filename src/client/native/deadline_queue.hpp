@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <queue>
 #include <vector>
 
 #include "base/time.hpp"
@@ -19,7 +18,7 @@ class DeadlineQueue {
   [[nodiscard]] TimerIndex add_timer();
   void remove_timer(TimerIndex index);
 
-  [[nodiscard]] Instant get_deadline(TimerIndex index) const { return timers_[index].deadline; }
+  [[nodiscard]] Instant get_deadline(TimerIndex index) const { return levels_[0][index]; }
   void set_deadline(TimerIndex index, Instant deadline);
 
   /// Returns the earliest deadline, or kNever.
@@ -28,23 +27,13 @@ class DeadlineQueue {
   [[nodiscard]] std::optional<TimerIndex> take_expired_timer(Instant now);
 
  private:
-  struct Timer {
-    Instant deadline = kNever;
-    /// The time of its valid heap entry, which is not after `deadline`.
-    Instant entry_time = kNever;
-  };
-  struct Entry {
-    Instant time;
-    uint64_t sequence;
-    TimerIndex index;
+  /// Returns the timer with the earliest deadline. There must be one.
+  [[nodiscard]] TimerIndex find_earliest_timer();
 
-    auto operator<=>(const Entry&) const = default;
-  };
-
-  std::vector<Timer> timers_;
+  /// A tree. Level 0 has the deadlines, and an element of each further level is a lower bound of
+  /// its children. The last level has at most one element.
+  std::vector<std::vector<Instant>> levels_{1};
   std::vector<TimerIndex> free_indexes_;
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> entries_;
-  uint64_t last_sequence_ = 0;
 };
 
 }  // namespace tickarena

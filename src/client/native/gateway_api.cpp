@@ -119,6 +119,14 @@ void GatewayApi::create_link(std::string_view token, ArenaId arena_id, Role role
                }));
 }
 
+void GatewayApi::start_round(std::string_view token, ArenaId arena_id, Callback<Tick> callback) {
+  send_request(make_api_request("POST", fmt::format("/v1/arenas/{}/actions", arena_id), token,
+                                serialize_body({{"action", "start_round"}})),
+               make_json_callback(std::move(callback),
+                                  [](const json& body) { return Tick{body.at("tick")}; }),
+               /*is_repeatable=*/false);
+}
+
 void GatewayApi::join_arena(std::string_view token, Callback<JoinResponse> callback) {
   const auto hedge = std::make_shared<Hedge>(
       Hedge{make_api_request("POST", "/v1/join", token), request_count_++ % base_urls_.size(),

@@ -72,6 +72,8 @@ class GatewayApi final : private Poller {
   /// The link admits the maximum of 1,000 participants.
   void create_link(std::string_view token, ArenaId arena_id, Role role,
                    Callback<std::string> callback);
+  /// Yields the tick of the teacher's command. Tried once only.
+  void start_round(std::string_view token, ArenaId arena_id, Callback<Tick> callback);
   /// `token` must name an arena. A gateway that is silent for 250 ms is raced by the next one.
   void join_arena(std::string_view token, Callback<JoinResponse> callback);
   void get_arena(std::string_view token, ArenaId arena_id, Callback<ArenaDetails> callback);

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <mutex>
 #include <set>
+#include <utility>
 
 #include "base/hash.hpp"
 #include "history/backup/backup_directory.hpp"
 #include "history/backup/backup_plan.hpp"
+#include "history/backup/entry_writer.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
 #include "history/records/history_chunk.hpp"
@@ -23,15 +25,17 @@ using Names = std::vector<std::string>;
 /// Copies one arena.
 class ArenaCopier {
  public:
-  ArenaCopier(ApiClient& client, const BackupDirectory& directory,
+  ArenaCopier(ApiClient& client, const BackupDirectory& directory, EntryWriter& writer,
               const pb::ArenaDescription& description, const LineagePositions& positions,
               bool verifies)
       : client_(client),
         directory_(directory),
+        writer_(writer),
         arena_id_{description.arena_id()},
         revision_(description.revision()),
         log_generation_(description.log_generation()),
         entry_(BackupDirectory::get_entry_name(description)),
+        staged_{.name = entry_},
         verifies_(verifies) {
     if (const auto position = positions.find(get_partition_id(arena_id_));
         position != positions.end()) {
@@ -68,12 +72,13 @@ class ArenaCopier {
     }
     discard_sessions(*arena);
     add_digests(*arena);
-    TICKARENA_RETURN_IF_ERROR(directory_.commit_record(entry_, *arena));
+    TICKARENA_RETURN_IF_ERROR(writer_.commit_record(std::exchange(staged_, {}), *arena));
     return std::move(*arena);
   }
 
   /// Keeps the arena's previous copy, if there is one.
   Result<void> skip_arena() {
+    TICKARENA_RETURN_IF_ERROR(writer_.commit_blobs(staged_));
     return directory_.read_record(entry_) ? Result<void>() : retire_files();
   }
 
@@ -108,6 +113,7 @@ class ArenaCopier {
 
   /// A complete backup has no entry without a record.
   Result<void> retire_files() {
+    TICKARENA_RETURN_IF_ERROR(writer_.commit_blobs(staged_));
     const bool has_files = !directory_.list_blobs(entry_).value_or(Names()).empty();
     return has_files ? directory_.retire_entry(entry_) : Result<void>();
   }
@@ -127,8 +133,9 @@ class ArenaCopier {
     // The newest checkpoints are the first to be replaced.
     std::ranges::reverse(names);
     for (const std::string& name : names) {
-      if (current_names_.contains(name) && std::ranges::binary_search(*stored_names, name) &&
-          (!verifies_ || directory_.read_blob(entry_, name, digests_))) {
+      if (staged_.blob_names.contains(name) ||
+          (current_names_.contains(name) && std::ranges::binary_search(*stored_names, name) &&
+           (!verifies_ || directory_.read_blob(entry_, name, digests_)))) {
         continue;
       }
       const Result<Bytes> frame = download_data(name);
@@ -141,7 +148,7 @@ class ArenaCopier {
         continue;
       }
       TICKARENA_RETURN_IF_ERROR(frame);
-      TICKARENA_RETURN_IF_ERROR(directory_.write_blob(entry_, name, *frame));
+      TICKARENA_RETURN_IF_ERROR(writer_.write_blob(staged_, name, *frame));
       current_names_.insert(name);
       digests_[name] = hash_bytes(*frame);
     }
@@ -150,10 +157,12 @@ class ArenaCopier {
 
   ApiClient& client_;
   const BackupDirectory& directory_;
+  EntryWriter& writer_;
   ArenaId arena_id_;
   uint64_t revision_;
   uint64_t log_generation_;
   std::string entry_;
+  StagedEntry staged_;
   bool verifies_;
   /// Each request fails unless the partition's history has this position.
   pb::LineagePosition position_;
@@ -197,10 +206,11 @@ Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path
 
   const std::vector<pb::ArenaDescription>& arenas = plan->arenas;
   BackupSummary summary{.deleted_arena_count = plan->deleted_entries.size()};
+  EntryWriter writer(*directory, arenas.size());
   std::mutex mutex;
   std::set<std::string> losses;
   const auto copy_arena = [&](ApiClient& worker, size_t index) -> Result<void> {
-    ArenaCopier copier(worker, *directory, arenas[index], plan->positions, verifies);
+    ArenaCopier copier(worker, *directory, writer, arenas[index], plan->positions, verifies);
     const Result<std::optional<pb::ArenaRecord>> arena = copier.copy_arena();
     if (!arena && arena.error().code == ErrorCode::kCorruptData) {
       const std::lock_guard lock(mutex);
@@ -226,7 +236,11 @@ Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path
     on_progress(summary.arena_count, arenas.size());
     return {};
   };
-  TICKARENA_RETURN_IF_ERROR(run_in_parallel(client.get_endpoint(), arenas.size(), copy_arena));
+  const Result<void> copied = run_in_parallel(client.get_endpoint(), arenas.size(), copy_arena);
+  // Also after a failure, so that the next run skips the arenas that were copied.
+  const Result<void> flushed = writer.flush();
+  TICKARENA_RETURN_IF_ERROR(copied);
+  TICKARENA_RETURN_IF_ERROR(flushed);
   TICKARENA_RETURN_IF_ERROR(directory->write_manifest(plan->manifest));
   TICKARENA_RETURN_IF_ERROR(directory->set_complete(true));
   if (!losses.empty()) {

@@ -5,9 +5,12 @@
 #include <mutex>
 #include <thread>
 
+#include "net/api_message.hpp"
+
 namespace tickarena {
 namespace {
 
+constexpr Duration kRequestTimeout = 30s;
 constexpr Duration kRetryDelay = 500ms;
 /// Each thread mostly waits for a commit, a sync or the object store.
 constexpr size_t kThreadCountMin = 8;
@@ -51,8 +54,10 @@ Result<void> add_partition_arenas(ApiClient& client, PartitionId partition_id,
 Result<Bytes> send_with_retries(ApiClient& client, const std::string& method,
                                 const std::string& target, const Bytes& body,
                                 int attempt_count_max) {
+  HttpRequest request = make_api_request(method, target, client.get_endpoint().token, body);
+  request.headers.push_back({"Connection", "keep-alive"});
   for (int attempt = 1;; ++attempt) {
-    Result<Bytes> response = client.send_request(method, target, body);
+    Result<Bytes> response = client.send_request(request, kRequestTimeout);
     if (response || !is_transient(response.error().code) || attempt == attempt_count_max) {
       return response;
     }

@@ -308,8 +308,37 @@ Result<void> BackupDirectory::commit_record(const std::string& entry,
   TICKARENA_RETURN_IF_ERROR(
       write_blob(entry, kRecordFile, compress_blob(serialize_arena_record(arena))));
   TICKARENA_RETURN_IF_ERROR(file_system_->sync_directory(directory));
+  return remove_unused_blobs(entry, list_arena_blobs(arena));
+}
 
-  std::vector<std::string> used_names = list_arena_blobs(arena);
+std::unique_ptr<BulkWriter> BackupDirectory::open_bulk_writer() const {
+  return BulkWriter::open(path_ + "/arenas");
+}
+
+Result<void> BackupDirectory::stage_blob(const BulkWriter& writer, const std::string& entry,
+                                         const std::string& name, ByteView frame) {
+  return writer.write_file(entry, name + std::string(kTemporarySuffix),
+                           encode_blob_file(get_key(entry, name), frame));
+}
+
+Result<void> BackupDirectory::stage_record(const BulkWriter& writer, const std::string& entry,
+                                           const pb::ArenaRecord& arena) {
+  return stage_blob(writer, entry, kRecordFile, compress_blob(serialize_arena_record(arena)));
+}
+
+Result<void> BackupDirectory::publish_blob(const std::string& entry,
+                                           const std::string& name) const {
+  const std::string path = fmt::format("{}/{}", get_directory(entry), name);
+  return file_system_->rename_file(path + std::string(kTemporarySuffix), path);
+}
+
+Result<void> BackupDirectory::publish_record(const std::string& entry) const {
+  return publish_blob(entry, kRecordFile);
+}
+
+Result<void> BackupDirectory::remove_unused_blobs(const std::string& entry,
+                                                  std::vector<std::string> used_names) const {
+  const std::string directory = get_directory(entry);
   used_names.emplace_back(kRecordFile);
   std::ranges::sort(used_names);
   const Result<std::vector<std::string>> names = list_blobs(entry);

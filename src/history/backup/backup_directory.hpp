@@ -10,6 +10,7 @@
 #include "base/ids.hpp"
 #include "history/backup/backup_manifest.hpp"
 #include "proto/partition.pb.h"
+#include "runtime/bulk_writer.hpp"
 
 namespace tickarena {
 
@@ -62,6 +63,18 @@ class BackupDirectory {
   Result<Bytes> read_blob(const std::string& entry, const std::string& name,
                           const BlobDigests& digests = {}) const;
   Result<void> write_blob(const std::string& entry, const std::string& name, ByteView frame) const;
+
+  /// The steps of write_blob() and commit_record() without their syncs, for EntryWriter. A staged
+  /// file has a temporary name until it is published.
+  [[nodiscard]] std::unique_ptr<BulkWriter> open_bulk_writer() const;
+  static Result<void> stage_blob(const BulkWriter& writer, const std::string& entry,
+                                 const std::string& name, ByteView frame);
+  static Result<void> stage_record(const BulkWriter& writer, const std::string& entry,
+                                   const pb::ArenaRecord& arena);
+  Result<void> publish_blob(const std::string& entry, const std::string& name) const;
+  Result<void> publish_record(const std::string& entry) const;
+  Result<void> remove_unused_blobs(const std::string& entry,
+                                   std::vector<std::string> used_names) const;
 
   Result<RevocationTimes> read_revocations() const;
   /// False for format version 1, in which nothing shows a missing arena or a changed revocation.

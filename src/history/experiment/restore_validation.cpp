@@ -68,7 +68,16 @@ Result<void> validate_uploaded_participants(const pb::ArenaRecord& part) {
 
 }  // namespace
 
-Result<pb::ArenaRecord> parse_restored_record(ByteView content) {
+Result<pb::ArenaRecord> parse_restored_record(ByteView content, uint32_t format_version_max) {
+  if (pb::ArenaRecord stored;
+      stored.ParseFromArray(content.data(), static_cast<int>(content.size())) &&
+      stored.format_version() > format_version_max) {
+    return make_error(
+        ErrorCode::kUnsupportedVersion,
+        "the record has format_version={}, and the cluster has {}; upgrade all nodes, "
+        "and run `tickarena finalize-upgrade`",
+        stored.format_version(), format_version_max);
+  }
   Result<pb::ArenaRecord> arena = parse_arena_record(content);
   TICKARENA_RETURN_IF_ERROR(arena);
   TICKARENA_RETURN_IF_ERROR(validate_chunk(arena->tail()));

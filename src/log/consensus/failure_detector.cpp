@@ -32,16 +32,17 @@ void FailureDetector::record_disconnection(NodeId node_id) {
   }
 }
 
-void FailureDetector::record_message(NodeId node_id, bool is_available, Instant now) {
+void FailureDetector::record_message(NodeId node_id, bool is_available, Instant now, bool is_idle) {
   Peer& peer = peers_[node_id];
   const Duration silence = now - std::exchange(peer.message_time, now);
-  if (std::exchange(peer.has_timed_out, false) &&
+  const bool was_idle = std::exchange(peer.is_idle, is_idle);
+  if (std::exchange(peer.has_timed_out, false) && !was_idle &&
       silence < kSlowPeerFactor * options_.failure_timeout) {
     record_coverage("election.timeout_extended");
     peer.extended_timeout = 2 * silence;
     peer.extension_end = now + kExtensionDuration;
   }
-  if (peer.is_alive && (silence >= peer.silence_max || now >= peer.silence_max_end)) {
+  if (peer.is_alive && !was_idle && (silence >= peer.silence_max || now >= peer.silence_max_end)) {
     peer.silence_max = silence;
     peer.silence_max_end = now + kExtensionDuration;
   }
@@ -57,6 +58,10 @@ void FailureDetector::record_entries(NodeId node_id) {
 }
 
 Duration FailureDetector::get_timeout(const Peer& peer, Instant now) const {
+  if (peer.is_idle) {
+    return std::max(kIdleTimeoutFactor * options_.failure_timeout,
+                    now < peer.extension_end ? peer.extended_timeout : Duration{});
+  }
   if (now < peer.extension_end) {
     return peer.extended_timeout;
   }

@@ -34,6 +34,10 @@ class ObservedClock {
   Instant time_{24h};
 };
 
+/// The heartbeat interval and the failure timeout between idle peers, as multiples of the others.
+inline constexpr int kIdleHeartbeatFactor = 10;
+inline constexpr int kIdleTimeoutFactor = 6;
+
 /// Decides which peer nodes are alive, for all partitions at once. Times are observed times.
 class FailureDetector {
  public:
@@ -45,7 +49,8 @@ class FailureDetector {
   void watch(NodeId node_id, bool is_connected, Instant now);
   void record_connection(NodeId node_id, Instant now);
   void record_disconnection(NodeId node_id);
-  void record_message(NodeId node_id, bool is_available, Instant now);
+  /// With `is_idle`, the peer's next heartbeat is due later, and so is its timeout.
+  void record_message(NodeId node_id, bool is_available, Instant now, bool is_idle = false);
   /// The last message of `node_id` had log entries.
   void record_entries(NodeId node_id);
   /// Marks silent peers as failed, and returns the time of the next call.
@@ -57,6 +62,7 @@ class FailureDetector {
   struct Peer {
     bool is_alive = false;
     bool has_timed_out = false;
+    bool is_idle = false;
     Instant message_time{};
     /// Replaces the failure timeout until `extension_end`, after a timeout proved wrong.
     Duration extended_timeout{};

@@ -113,8 +113,11 @@ bool ForcedRecovery::reaches_new_majority(const AnswerPredicate& predicate) cons
            !answer->second.has_foreign_data && state_.context.is_alive(node_id) &&
            predicate(answer->second);
   });
-  return !state_.desired_ids.empty() &&
-         responder_count + 1 >= get_majority_size(state_.desired_ids.size());
+  // Two plans of the controller exclude each other only if both have a majority of its hosts.
+  const bool counts_survivor = state_.partition_id != kControllerPartitionId ||
+                               std::ranges::count(state_.desired_ids, state_.node_id) > 0;
+  return !state_.desired_ids.empty() && responder_count + (counts_survivor ? 1 : 0) >=
+                                            get_majority_size(state_.desired_ids.size());
 }
 
 bool ForcedRecovery::has_enough_responders() const {

@@ -51,7 +51,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     for (auto& [partition_id, partition] : partitions_) {
       assign_provider(partition_id, partition);
       // An unreadable segment may hold the records of a later membership.
-      if (!wal_->has_unreadable_segment()) {
+      if (partition_id >= first_id && partition_id <= last_id && !wal_->has_unreadable_segment()) {
         partition.repeat_removal();
       }
     }
@@ -71,6 +71,8 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   }
 
   void watch_peer(NodeId node_id) override { transport_.is_alive(node_id); }
+
+  void set_sparse(bool is_sparse) override { transport_.set_sparse(is_sparse); }
 
   [[nodiscard]] ClusterHistoryId choose_history_id() override {
     return guard_.choose_history_id(context_.environment.generate_random());
@@ -244,7 +246,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
 
   void on_peer_connected(NodeId node_id) override {
     transport_.update_clock();
-    transport_.get_detector().record_connection(node_id, transport_.get_time());
+    transport_.record_connection(node_id);
     report_peer_changes();
   }
 

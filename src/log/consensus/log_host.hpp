@@ -38,6 +38,9 @@ class LogHost : public HistoryStore {
   /// Exchanges heartbeats with `node_id` even without a shared partition, so that it learns of this
   /// node's history.
   virtual void watch_peer(NodeId node_id) = 0;
+  /// For a large cluster: heartbeats are ten times rarer between nodes that exchange no entries,
+  /// which notice each other's silence after 1 s.
+  virtual void set_sparse(bool is_sparse) = 0;
   /// Returns the id for a controller whose log names no history: a known one, or else a new one.
   [[nodiscard]] virtual ClusterHistoryId choose_history_id() = 0;
   /// Returns the highest id that set_log_id() has had for a partition that was not pending, also

@@ -6,6 +6,10 @@ namespace {
 constexpr uint32_t kBatchVersion = 2;
 /// Entries and snapshot chunks wait in the log while a lane holds this much for their peer.
 constexpr size_t kQueuedBytesMax = size_t{2} << 20;
+/// A partition with a live arena has an entry in every tick. The few entries of an election or a
+/// request leave two nodes idle.
+constexpr Duration kIdleDelay = 1s;
+constexpr uint64_t kIdleEntryMessageCountMax = 16;
 
 }  // namespace
 
@@ -24,6 +28,22 @@ PeerTransport::Outbox& PeerTransport::watch_peer(NodeId node_id) {
     detector_.watch(node_id, network_.is_connected(node_id), get_time());
   }
   return entry->second;
+}
+
+void PeerTransport::record_connection(NodeId node_id) {
+  detector_.record_connection(node_id, get_time());
+  // The peer expects a heartbeat before it knows that this node is idle.
+  if (const auto outbox = outboxes_.find(node_id); outbox != outboxes_.end()) {
+    outbox->second.is_idle = false;
+  }
+}
+
+void PeerTransport::record_entries(const pb::RaftMessage& message, Outbox& outbox) const {
+  if (message.partition_id() != kControllerPartitionId.value &&
+      !message.append_request().entries().empty()) {
+    const bool has_paused = get_time() >= std::exchange(outbox.entry_time, get_time()) + kIdleDelay;
+    outbox.entry_message_count = has_paused ? 1 : outbox.entry_message_count + 1;
+  }
 }
 
 bool PeerTransport::is_alive(NodeId node_id) {
@@ -56,6 +76,8 @@ void PeerTransport::send(NodeId node_id, pb::RaftMessage&& message, Lane lane) {
   if (lane == Lane::kBulk) {
     pb::RaftBatch batch;
     *batch.add_messages() = std::move(message);
+    // It may arrive after later batches of the live lane, so it must not shorten the timeout.
+    batch.set_is_idle(is_sparse_);
     send_batch(node_id, batch, lane);
     return;
   }
@@ -63,6 +85,7 @@ void PeerTransport::send(NodeId node_id, pb::RaftMessage&& message, Lane lane) {
   for (const pb::LogEntry& entry : message.append_request().entries()) {
     outbox.entry_bytes += entry.payload().size();
   }
+  record_entries(message, outbox);
   *outbox.batch.add_messages() = std::move(message);
 }
 
@@ -89,11 +112,14 @@ Result<void> PeerTransport::receive_batch(NodeId node_id, ByteView bytes, pb::Ra
   Outbox& outbox = watch_peer(node_id);
   outbox.has_slow_disk = batch.has_slow_disk();
   outbox.peer_penalty = static_cast<LeadershipPenalty>(batch.leadership_penalty());
-  detector_.record_message(node_id, !batch.is_unavailable(), get_time());
+  detector_.record_message(node_id, !batch.is_unavailable(), get_time(), batch.is_idle());
   if (std::ranges::any_of(batch.messages(), [](const pb::RaftMessage& message) {
         return !message.append_request().entries().empty();
       })) {
     detector_.record_entries(node_id);
+  }
+  for (const pb::RaftMessage& message : batch.messages()) {
+    record_entries(message, outbox);
   }
   return {};
 }
@@ -102,15 +128,26 @@ Instant PeerTransport::flush(bool is_available) {
   const bool has_changed = is_available != std::exchange(is_available_, is_available);
   const Instant now = get_time();
   Instant deadline = now + options_.heartbeat_interval;
+  const bool has_changed_status = std::exchange(has_changed_status_, false);
+  const Duration idle_interval = kIdleHeartbeatFactor * options_.heartbeat_interval;
   for (auto& [node_id, outbox] : outboxes_) {
+    const bool is_idle = is_sparse_ && (now >= outbox.entry_time + kIdleDelay ||
+                                        outbox.entry_message_count <= kIdleEntryMessageCountMax);
+    const bool stays_idle = is_idle && outbox.is_idle && !has_changed_status;
     if (has_changed || outbox.batch.messages_size() > 0 ||
-        now >= outbox.send_time + options_.heartbeat_interval) {
+        now >= outbox.send_time + (stays_idle ? idle_interval : options_.heartbeat_interval)) {
+      outbox.batch.set_is_idle(outbox.is_idle = is_idle);
       send_batch(node_id, outbox.batch, Lane::kLive);
       outbox.batch.Clear();
       outbox.entry_bytes = 0;
       outbox.send_time = now;
+    } else if (!stays_idle) {
+      outbox.is_idle = false;
     }
-    deadline = std::min(deadline, outbox.send_time + options_.heartbeat_interval);
+    // Idle heartbeats leave in the call that is due anyway.
+    if (!outbox.is_idle) {
+      deadline = std::min(deadline, outbox.send_time + options_.heartbeat_interval);
+    }
   }
   return deadline;
 }

@@ -27,6 +27,18 @@ constexpr Duration kSparseUpdateGapPerNode = 500us;
 constexpr size_t kQueuedRequestCountMax = 256;
 /// A node whose link is open but which has not reported for this long counts as down.
 constexpr Duration kReportTimeout = 1500ms;
+constexpr Duration kIdleReportTimeout = 4s;
+/// After a longer delay of an update, reports may be waiting in this node's own sockets.
+constexpr Duration kUpdateLatenessMax = 500ms;
+/// The home of an added partition reads all other partitions, so a cluster with more sequencers or
+/// nodes than these creates its first ones together, after a gap in the registrations.
+constexpr size_t kPromptSequencerCountMax = 8;
+constexpr size_t kPromptNodeCountMax = 32;
+constexpr Duration kRegistrationGapPerNode = 20ms;
+constexpr Duration kRegistrationGapMax = 2s;
+/// Extends the timeouts of a large cluster's pending partitions, and the time for which a leader
+/// counts. On a busy host hundreds of elections take a while, and never all hold at once.
+constexpr Duration kCreationDelayPerPartition = 40ms;
 /// A node that is down for this long and holds no partition leaves the map.
 constexpr Duration kRemovalDelay = 1h;
 
@@ -57,14 +69,32 @@ Controller::Controller(Environment& environment, PeerNetwork& network, ClusterCl
   network_.add_handler(Channel::kController, *this);
   cluster_.add_observer(*this);
   environment_.add_poller(*this);
-  std::vector<NodeId> node_ids;
-  for (const ControllerAddress& controller : cluster_.get_controllers()) {
-    node_ids.push_back(controller.node_id);
+  update_hosting();
+  if (is_hosting_) {
+    log_host_.create_partition(kControllerPartitionId,
+                               cluster_.get_controller_hosts().list_desired_ids());
   }
-  std::ranges::sort(node_ids);
-  log_host_.add_provider(kControllerPartitionId, kControllerPartitionId, *this);
-  log_host_.create_partition(kControllerPartitionId, node_ids);
-  log_host_.set_desired_voters(kControllerPartitionId, node_ids);
+}
+
+void Controller::update_hosting() {
+  // A replaced host keeps its member until the leader removes that.
+  if (!is_hosting_ && (log_host_.get_status(kControllerPartitionId) ||
+                       std::ranges::count(cluster_.get_controllers(), network_.get_node_id(),
+                                          &ControllerAddress::node_id) > 0)) {
+    is_hosting_ = true;
+    log_host_.add_provider(kControllerPartitionId, kControllerPartitionId, *this);
+  }
+  if (is_hosting_) {
+    log_host_.set_desired_voters(kControllerPartitionId,
+                                 cluster_.get_controller_hosts().list_desired_ids());
+  }
+}
+
+void Controller::on_controller_hosts_changed() {
+  update_hosting();
+  if (leadership_) {
+    schedule_update();
+  }
 }
 
 StateMachine& Controller::create_state_machine(PartitionId /*partition_id*/) {
@@ -76,6 +106,7 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   drained_ids_.clear();
   revocations_.clear();
   keys_ = {};
+  hosts_.Clear();
   partitions_.clear();
   history_id_ = kNoHistory;
   version_ = kFirstClusterVersion;
@@ -144,6 +175,9 @@ void Controller::save_snapshot(SnapshotCallback callback) {
   }
   write_revocations(revocations_, *snapshot.mutable_revocations());
   keys_.write_snapshot(snapshot);
+  if (hosts_.revision() != 0) {
+    *snapshot.mutable_controller_hosts() = hosts_;
+  }
   callback(snapshot.SerializeAsString());
 }
 
@@ -152,6 +186,7 @@ Result<void> Controller::load_snapshot(ByteView snapshot) {
   drained_ids_.clear();
   revocations_.clear();
   keys_ = {};
+  hosts_.Clear();
   partitions_.clear();
   return apply_update(snapshot);
 }
@@ -183,6 +218,10 @@ Result<void> Controller::apply_update(ByteView bytes) {
   for (const uint32_t node_id : update.undrained_node_ids()) {
     drained_ids_.erase(NodeId{node_id});
   }
+  if (update.has_controller_hosts()) {
+    hosts_ = update.controller_hosts();
+    cluster_.adopt_controller_hosts(hosts_);
+  }
   keys_.apply_update(update);
   merge_revocations(update.revocations(), revocations_);
   for (const uint32_t node_id : update.removed_node_ids()) {
@@ -193,7 +232,8 @@ Result<void> Controller::apply_update(ByteView bytes) {
 }
 
 void Controller::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
-  if (const pb::NodeEntry* node = cluster_.find_node(node_id)) {
+  // The links of other sequencers also close when they are unused.
+  if (const pb::NodeEntry* node = is_hosting_ ? cluster_.find_node(node_id) : nullptr) {
     outliers_.record_disconnection(*node, environment_.get_time());
   }
   if (leadership_ && leadership_->statuses.contains(node_id)) {
@@ -294,17 +334,43 @@ void Controller::answer_partition_query(NodeId node_id, const pb::PartitionQuery
 void Controller::add_next_request(pb::ControllerUpdate& update) {
   std::deque<QueuedRequest>& queue = leadership_->queued_requests;
   for (; !queue.empty() && !leadership_->proposed_request; queue.pop_front()) {
-    const pb::NodeRequest& request = queue.front().request;
-    const Result<void> added =
-        request.has_key_change()
-            ? add_key_change(make_map(), request.key_change(), environment_.get_wall_time(), update)
-            : add_node_request(make_map(), request, options_.replication_factor, update);
-    if (added) {
+    if (const Result<void> added = add_request(queue.front().request, update)) {
       leadership_->proposed_request = queue.front();
     } else {
       send_response(queue.front(), added);
     }
   }
+}
+
+Result<void> Controller::add_request(const pb::NodeRequest& request,
+                                     pb::ControllerUpdate& update) const {
+  if (request.has_key_change()) {
+    return add_key_change(make_map(), request.key_change(), environment_.get_wall_time(), update);
+  }
+  if (request.action() != pb::NODE_ACTION_REPLACE_CONTROLLER) {
+    return add_node_request(make_map(), request, options_.replication_factor, update);
+  }
+  return plan_host_replacement(make_host_planner_input(), make_map(), request)
+      .map([&](const pb::ControllerHosts& list) { *update.mutable_controller_hosts() = list; });
+}
+
+void Controller::add_planned_hosts(pb::ControllerUpdate& update) const {
+  const ControllerHostList& known_hosts = cluster_.get_controller_hosts();
+  if (update.has_controller_hosts() || !known_hosts.is_committed()) {
+    return;
+  }
+  if (is_newer_list(known_hosts.get_list(), hosts_)) {
+    record_coverage("controller.hosts_collected");
+    *update.mutable_controller_hosts() = known_hosts.get_list();
+  } else if (const auto list = plan_next_hosts(make_host_planner_input())) {
+    *update.mutable_controller_hosts() = *list;
+  }
+}
+
+HostPlannerInput Controller::make_host_planner_input() const {
+  const std::optional<PartitionStatus> status = log_host_.get_status(kControllerPartitionId);
+  return {cluster_.get_controller_hosts(), status ? status->voter_ids : std::vector<NodeId>(),
+          history_id_, environment_.get_wall_time()};
 }
 
 void Controller::send_response(const QueuedRequest& queued, const Result<void>& result) {
@@ -329,7 +395,8 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
             .last_usable_time = stays_unusable ? status.last_usable_time : now,
             .is_alive = true,
             .load = report.load(),
-            .has_reported = true};
+            .has_reported = true,
+            .is_idle = report.is_idle()};
   cluster_.get_map_sender().record_report(node_id, report);
   if (report.description().role() == pb::NODE_ROLE_SEQUENCER) {
     leadership_->reported_version =
@@ -357,6 +424,9 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
     schedule_update();
   }
   const auto saved = nodes_.find(node_id);
+  if (saved == nodes_.end()) {
+    leadership_->registration_time = now;
+  }
   if (saved == nodes_.end() ||
       saved->second.SerializeAsString() != report.description().SerializeAsString()) {
     leadership_->unsaved_nodes[node_id] = report.description();
@@ -379,6 +449,7 @@ Instant Controller::poll() {
     schedule_update();
   }
   if (now >= leadership_->next_update_time) {
+    const bool is_late = is_sparse() && now > leadership_->next_update_time + kUpdateLatenessMax;
     leadership_->next_update_time = now + (is_sparse() ? kSparseUpdateInterval : kUpdateInterval);
     if (history_id_ == kNoHistory) {
       if (!leadership_->has_unapplied_proposal) {
@@ -386,12 +457,8 @@ Instant Controller::poll() {
       }
       return leadership_->next_update_time;
     }
-    for (auto& [node_id, status] : leadership_->statuses) {
-      status.is_alive &= now - status.last_seen_time < kReportTimeout;
-      if (!status.is_alive) {
-        leadership_->tracker.forget_node(node_id);
-        leadership_->recovery.forget_node(node_id);
-      }
+    if (!is_late) {
+      update_liveness(now);
     }
     if (leadership_->is_collecting && is_collection_complete(now)) {
       record_coverage("controller.state_collected");
@@ -420,6 +487,30 @@ Instant Controller::poll() {
     }
   }
   return std::min(leadership_->next_update_time, outliers_.get_deadline());
+}
+
+void Controller::update_liveness(Instant now) {
+  for (auto& [node_id, status] : leadership_->statuses) {
+    status.is_alive &=
+        now - status.last_seen_time < (status.is_idle ? kIdleReportTimeout : kReportTimeout);
+    if (!status.is_alive) {
+      leadership_->tracker.forget_node(node_id);
+      leadership_->recovery.forget_node(node_id);
+    }
+  }
+}
+
+bool Controller::defers_first_partitions(const PlannerInput& input, Instant now) const {
+  if (!input.partitions.empty() || input.existing_partition_count > 0) {
+    return false;
+  }
+  // Nodes link before they register.
+  const size_t linked_count = network_.get_connected_nodes().size();
+  const size_t node_count =
+      linked_count > kPromptNodeCountMax ? linked_count : input.sequencers.size();
+  return node_count > kPromptSequencerCountMax &&
+         now < leadership_->registration_time +
+                   std::min<Duration>(kRegistrationGapPerNode * node_count, kRegistrationGapMax);
 }
 
 bool Controller::is_collection_complete(Instant now) const {
@@ -462,7 +553,8 @@ void Controller::propose_changes(Instant now) {
   keys_.add_legacy_deletions(environment_.get_wall_time(), update);
   leadership_->key_planner.add_changes(make_map(), now, update);
   add_next_request(update);
-  leadership_->tracker.add_phase_changes(partitions_, update);
+  add_planned_hosts(update);
+  leadership_->tracker.add_phase_changes(partitions_, update, now - get_creation_delay());
   // A member that has not reported yet may lead, or have a better log.
   if (update.partitions().empty() && is_collection_complete(now)) {
     leadership_->recovery.add_plans(partitions_, leadership_->tracker, environment_.get_wall_time(),
@@ -478,6 +570,11 @@ void Controller::propose_changes(Instant now) {
 
 void Controller::add_planned_partitions(Instant now, pb::ControllerUpdate& update) {
   PlannerInput input = make_planner_input(now);
+  if (defers_first_partitions(input, now)) {
+    return;
+  }
+  const bool is_first = partitions_.empty() && input.existing_partition_count == 0 &&
+                        get_generation(leadership_->term) == 0;
   if (input.allows_rebalancing) {
     leadership_->next_rebalance_time = now + options_.rebalance_interval;
   }
@@ -487,6 +584,7 @@ void Controller::add_planned_partitions(Instant now, pb::ControllerUpdate& updat
     const bool is_new = existing == partitions_.end();
     if (is_new) {
       partition.set_partition_id(planned.partition_id.value);
+      partition.set_is_first(is_first);
       partition.set_log_id(environment_.generate_random() >> (64 - kLogAttemptShift) | 1);
       partition.set_phase(planned.partition_id <= leadership_->tracker.get_last_partition_id()
                               ? pb::PARTITION_PHASE_UNIDENTIFIED
@@ -531,8 +629,9 @@ PlannerInput Controller::make_planner_input(Instant now) {
                      .partitions_per_sequencer = options_.partitions_per_sequencer,
                      .allows_rebalancing = now >= leadership_->next_rebalance_time};
   input.existing_partition_count = leadership_->tracker.get_last_partition_id().value;
-  input.partition_count_min = std::max(leadership_->tracker.get_last_partition_id().value,
-                                       leadership_->requested_partition_count);
+  input.partition_count_min =
+      std::max({leadership_->tracker.get_last_partition_id().value,
+                leadership_->requested_partition_count, options_.partition_count_min});
   for (const auto& [node_id, description] : nodes_) {
     if (description.role() != pb::NODE_ROLE_SEQUENCER) {
       continue;
@@ -554,6 +653,7 @@ PlannerInput Controller::make_planner_input(Instant now) {
       input.reserved_node_ids.push_back(controller.node_id);
     }
   }
+  const Duration creation_delay = get_creation_delay();
   for (const auto& [partition_id, partition] : partitions_) {
     PlannedPartition& planned = input.partitions.emplace_back(PlannedPartition{partition_id});
     for (const uint32_t node_id : partition.desired_node_ids()) {
@@ -562,7 +662,7 @@ PlannerInput Controller::make_planner_input(Instant now) {
     planned.is_pending = partition.phase() == pb::PARTITION_PHASE_PENDING;
     if (planned.is_pending) {
       planned.leaderless_duration =
-          leadership_->tracker.measure_leaderless_duration(partition, now);
+          leadership_->tracker.measure_leaderless_duration(partition, now) - creation_delay;
     }
     if (const auto load = leadership_->partition_loads.find(partition_id);
         load != leadership_->partition_loads.end()) {
@@ -571,6 +671,13 @@ PlannerInput Controller::make_planner_input(Instant now) {
     }
   }
   return input;
+}
+
+Duration Controller::get_creation_delay() const {
+  const auto pending_count =
+      std::ranges::count(partitions_, pb::PARTITION_PHASE_PENDING,
+                         [](const auto& entry) { return entry.second.phase(); });
+  return is_sparse() ? kCreationDelayPerPartition * pending_count : Duration{};
 }
 
 bool Controller::is_partition_member(NodeId node_id) const {
@@ -591,6 +698,9 @@ pb::ClusterMap Controller::make_map() const {
                            leadership_->report_queries.back().map_sequence == map.sequence());
   for (const ControllerAddress& controller : cluster_.get_controllers()) {
     map.add_controller_node_ids(controller.node_id.value);
+  }
+  if (const ControllerHostList& hosts = cluster_.get_controller_hosts(); hosts.is_committed()) {
+    *map.mutable_controller_hosts() = hosts.get_list();
   }
   for (const auto& [node_id, description] : nodes_) {
     const NodeStatus& status = leadership_->statuses.at(node_id);

@@ -8,6 +8,7 @@
 #include "cluster/cluster_client.hpp"
 #include "log/consensus/log_host.hpp"
 #include "proto/controller.pb.h"
+#include "roles/controller/host_planner.hpp"
 #include "roles/controller/key_planner.hpp"
 #include "roles/controller/key_store.hpp"
 #include "roles/controller/outlier_detector.hpp"
@@ -21,6 +22,7 @@ struct ControllerOptions {
   /// Members of each new partition.
   uint32_t replication_factor = 3;
   uint32_t partitions_per_sequencer = 4;
+  uint32_t partition_count_min = 0;
   /// A sequencer that is down for this long is replaced in its partitions, if there is a spare.
   Duration replacement_delay = 60s;
   /// Shortest time between two moves whose only purpose is balance.
@@ -40,7 +42,7 @@ class Controller final : private StateMachineProvider,
                          private ClusterObserver,
                          private Poller {
  public:
-  /// For the nodes in ClusterClient::get_controllers().
+  /// For every sequencer. It has a member only while the node is one of the controller's hosts.
   Controller(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
              LogHost& log_host, const ControllerOptions& options = {});
 
@@ -53,6 +55,7 @@ class Controller final : private StateMachineProvider,
     bool is_alive = false;
     pb::NodeLoad load;
     bool has_reported = false;
+    bool is_idle = false;
   };
 
   struct QueuedRequest {
@@ -96,6 +99,8 @@ class Controller final : private StateMachineProvider,
     Instant next_update_time{};
     Instant earliest_update_time{};
     Instant next_rebalance_time{};
+    /// Of the last report from a node that is not registered.
+    Instant registration_time{};
   };
 
   StateMachine& create_state_machine(PartitionId partition_id) override;
@@ -109,8 +114,11 @@ class Controller final : private StateMachineProvider,
   void on_peer_disconnected(NodeId node_id, CloseReason reason) override;
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
   void on_leader_changed(PartitionId partition_id) override;
+  void on_controller_hosts_changed() override;
   Instant poll() override;
 
+  /// Lets the node join the controller's log if it is a host, and passes on the desired voters.
+  void update_hosting();
   Result<void> apply_update(ByteView bytes);
   void record_report(NodeId node_id, const pb::NodeReport& report);
   void queue_request(NodeId sender_id, const pb::NodeRequest& request);
@@ -120,15 +128,23 @@ class Controller final : private StateMachineProvider,
   void answer_partition_query(NodeId node_id, const pb::PartitionQuery& query);
   /// Adds the first valid queued request to `update`, and refuses the invalid ones before it.
   void add_next_request(pb::ControllerUpdate& update);
+  [[nodiscard]] Result<void> add_request(const pb::NodeRequest& request,
+                                         pb::ControllerUpdate& update) const;
+  void add_planned_hosts(pb::ControllerUpdate& update) const;
+  [[nodiscard]] HostPlannerInput make_host_planner_input() const;
   void send_response(const QueuedRequest& queued, const Result<void>& result);
   void schedule_update();
   /// Returns true once every linked node has reported to this leader, or has had the time to.
   [[nodiscard]] bool is_collection_complete(Instant now) const;
+  /// Returns true while a large new cluster's nodes are still starting.
+  [[nodiscard]] bool defers_first_partitions(const PlannerInput& input, Instant now) const;
+  void update_liveness(Instant now);
   void propose_changes(Instant now);
   void propose_history();
   void add_planned_partitions(Instant now, pb::ControllerUpdate& update);
   void propose_update(pb::ControllerUpdate& update);
   [[nodiscard]] PlannerInput make_planner_input(Instant now);
+  [[nodiscard]] Duration get_creation_delay() const;
   [[nodiscard]] bool is_partition_member(NodeId node_id) const;
   [[nodiscard]] uint32_t get_format_version() const {
     return cluster_.get_release().get_formats(version_).controller_format;
@@ -149,6 +165,9 @@ class Controller final : private StateMachineProvider,
   /// The time of each revocation, by subject.
   std::map<std::string, int64_t> revocations_;
   KeyStore keys_;
+  /// The replicated list. That of `cluster_` is newer only after a forced recovery or a rollback.
+  pb::ControllerHosts hosts_;
+  bool is_hosting_ = false;
   PartitionEntries partitions_;
   ClusterHistoryId history_id_;
   uint32_t version_ = kFirstClusterVersion;

@@ -32,7 +32,7 @@ Result<void> validate_removal(const pb::ClusterMap& map, const pb::NodeEntry& no
   const NodeId node_id{node.description().node_id()};
   if (std::ranges::count(map.controller_node_ids(), node_id.value) > 0) {
     return make_error(ErrorCode::kConflict,
-                      "node_id={} is in cluster.controllers; replace it under the same id instead",
+                      "node_id={} hosts the controller; run `tickarena replace-controller` first",
                       node_id);
   }
   if (!node.is_drain_requested() || count_remaining_work(map, node) > 0) {

@@ -17,6 +17,8 @@ constexpr float kOutageCountMax = 2;
 constexpr float kMedianFactor = 3;
 /// Above this, the hypervisor counts as the cause of the stalls.
 constexpr float kStolenShareMax = 0.15F;
+/// Two reports that are this far apart share no samples of a StallMeter.
+constexpr Duration kSustainedSuspensionMin = 400ms;
 
 /// Also the time in which the peers can report a stall that they shared.
 constexpr Duration kComparisonInterval = 40ms;
@@ -46,8 +48,15 @@ void OutlierDetector::adopt_evictions(const pb::ClusterMap& map, Instant now) {
 }
 
 void OutlierDetector::record_report(NodeId node_id, const pb::HealthReport& report, Instant now) {
-  nodes_[node_id].report = report;
-  nodes_[node_id].reported_at = now;
+  NodeHealth& health = nodes_[node_id];
+  if (report.suspension_share() <= kStallShareMax) {
+    health.suspended_since = kNever;
+  } else if (health.suspended_since == kNever ||
+             health.reported_at <= now - kHealthReportLifetime) {
+    health.suspended_since = now;
+  }
+  health.report = report;
+  health.reported_at = now;
   deadline_ = std::min(deadline_, now + kComparisonInterval / 2);
 }
 
@@ -145,8 +154,13 @@ bool OutlierDetector::update_role(const Nodes& nodes, Instant now) {
     // Work that moves to a peer on the same cores would wait for them too.
     if (const uint64_t cpu_set_id = node->load().cpu_set_id();
         cpu_set_id != 0 && 2 * cpu_set_sizes[cpu_set_id] > nodes.size()) {
-      symptoms.stall_share = std::min(
-          symptoms.stall_share, health.report.suspension_share() - health.report.stolen_share());
+      // Stolen time comes in bursts, or else raises the median too.
+      const bool is_sustained =
+          health.suspended_since != kNever &&
+          health.reported_at - health.suspended_since >= kSustainedSuspensionMin;
+      const float stolen_share = is_sustained ? 0 : health.report.stolen_share();
+      symptoms.stall_share =
+          std::min(symptoms.stall_share, health.report.suspension_share() - stolen_share);
     }
     if (find_reason(symptoms, {}) != pb::EVICTION_REASON_NONE) {
       health.impaired_at = now;

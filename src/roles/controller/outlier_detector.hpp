@@ -33,6 +33,8 @@ class OutlierDetector {
   struct NodeHealth {
     pb::HealthReport report;
     Instant reported_at = Instant::min();
+    /// The first of the consecutive reports whose suspension_share exceeds the threshold.
+    Instant suspended_since = kNever;
     OutageHistory disconnections;
     pb::Eviction eviction;
     Instant outlier_since = kNever;

@@ -1,6 +1,7 @@
 #include "roles/controller/partition_planner.hpp"
 
 #include <algorithm>
+#include <deque>
 #include <limits>
 #include <map>
 #include <optional>
@@ -14,6 +15,10 @@ namespace {
 /// healthy, and otherwise after the second.
 constexpr Duration kFailedCreationTimeout = 2s;
 constexpr Duration kCreationTimeout = 20s;
+/// A round of balancing makes one move per this many sequencers.
+constexpr size_t kSequencersPerMove = 4;
+/// A chain of handovers gains little, so it leaves out partitions with many students.
+constexpr double kChainedCostMax = 2;
 
 /// Returns what a move for balance must gain: the partition's cost, plus a share of its measured
 /// part, so that noise moves nothing.
@@ -44,8 +49,11 @@ class Planner {
           return entry.second.state == SequencerState::kDegraded ||
                  entry.second.state == SequencerState::kDown;
         });
-    if (changes_.empty() && is_settled && input_.allows_rebalancing && !move_member()) {
-      move_leader();
+    if (changes_.empty() && is_settled && input_.allows_rebalancing) {
+      const size_t move_count_max = std::max<size_t>(1, count_live_nodes() / kSequencersPerMove);
+      while (changes_.size() < move_count_max &&
+             (move_member() || move_leader() || move_leader_chain())) {
+      }
     }
     return std::move(changes_);
   }
@@ -61,6 +69,8 @@ class Planner {
       return state == SequencerState::kHealthy || state == SequencerState::kDegraded;
     }
   };
+
+  using LedPartitions = std::map<NodeId, std::vector<const PlannedPartition*>>;
 
   void reserve_nodes() {
     std::set<std::string_view> zones;
@@ -96,6 +106,11 @@ class Planner {
     count_partition(changes_.emplace_back(PlannedPartition{partition.partition_id,
                                                            std::move(node_ids), partition.cost}),
                     1);
+  }
+
+  [[nodiscard]] bool is_changed(const PlannedPartition& partition) const {
+    return std::ranges::count(changes_, partition.partition_id, &PlannedPartition::partition_id) !=
+           0;
   }
 
   bool is_healthy(NodeId node_id) { return nodes_[node_id].state == SequencerState::kHealthy; }
@@ -215,6 +230,9 @@ class Planner {
       }
     }
     for (const PlannedPartition& partition : input_.partitions) {
+      if (is_changed(partition)) {
+        continue;
+      }
       for (const NodeId old_id : partition.node_ids) {
         std::vector<NodeId> node_ids = partition.node_ids;
         std::erase(node_ids, old_id);
@@ -237,16 +255,62 @@ class Planner {
     return false;
   }
 
-  void move_leader() {
+  bool move_leader() {
     for (const PlannedPartition& partition : input_.partitions) {
       std::vector<NodeId> node_ids = partition.node_ids;
       select_leader(node_ids);
       if (nodes_[node_ids.front()].leader_cost + get_move_threshold(partition) <
-          nodes_[partition.node_ids.front()].leader_cost) {
+              nodes_[partition.node_ids.front()].leader_cost &&
+          !is_changed(partition)) {
         change_partition(partition, std::move(node_ids));
-        return;
+        return true;
       }
     }
+    return false;
+  }
+
+  /// Passes load from a leader to a node with which it shares no partition. Each node in between
+  /// takes one light partition and hands over another.
+  bool move_leader_chain() {
+    LedPartitions led_partitions;
+    for (const PlannedPartition& partition : input_.partitions) {
+      if (partition.cost <= kChainedCostMax && !is_changed(partition)) {
+        led_partitions[partition.node_ids.front()].push_back(&partition);
+      }
+    }
+    return std::ranges::any_of(nodes_, [&](const auto& entry) {
+      return move_leader_chain_from(entry.first, led_partitions);
+    });
+  }
+
+  /// Searches breadth first for a chain whose nodes all end below the present cost of `source_id`.
+  bool move_leader_chain_from(NodeId source_id, LedPartitions& led_partitions) {
+    const double cost_limit = nodes_[source_id].leader_cost;
+    std::map<NodeId, const PlannedPartition*> taken_partitions{{source_id, nullptr}};
+    for (std::deque queue{source_id}; !queue.empty(); queue.pop_front()) {
+      NodeId node_id = queue.front();
+      const PlannedPartition* taken = taken_partitions[node_id];
+      const double cost =
+          taken == nullptr ? cost_limit : nodes_[node_id].leader_cost + get_move_threshold(*taken);
+      if (cost < cost_limit) {
+        for (; taken != nullptr; taken = taken_partitions[node_id]) {
+          std::vector<NodeId> node_ids = taken->node_ids;
+          std::iter_swap(node_ids.begin(), std::ranges::find(node_ids, node_id));
+          node_id = taken->node_ids.front();
+          change_partition(*taken, std::move(node_ids));
+        }
+        return true;
+      }
+      for (const PlannedPartition* partition : led_partitions[node_id]) {
+        for (const NodeId member_id : partition->node_ids) {
+          if (cost - partition->cost < cost_limit && nodes_[member_id].is_alive() &&
+              taken_partitions.emplace(member_id, partition).second) {
+            queue.push_back(member_id);
+          }
+        }
+      }
+    }
+    return false;
   }
 
   PlannerInput input_;

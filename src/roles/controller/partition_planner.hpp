@@ -60,9 +60,9 @@ struct PlannerInput {
 [[nodiscard]] double get_partition_cost(uint32_t live_arena_count, uint32_t commands_per_s);
 
 /// Returns the partitions to create or change next: replacements of lost members first, then new
-/// partitions and new attempts at pending ones, and otherwise at most one move toward even costs.
-/// Members of a partition are in distinct zones where possible. Applied repeatedly, the result
-/// becomes empty.
+/// partitions and new attempts at pending ones, and otherwise moves toward even costs: one per four
+/// sequencers. Members of a partition are in distinct zones where possible. Applied repeatedly, the
+/// result becomes empty.
 [[nodiscard]] std::vector<PlannedPartition> plan_partitions(PlannerInput input);
 
 }  // namespace tickarena

@@ -79,24 +79,32 @@ bool PartitionTracker::has_leader(const pb::PartitionEntry& partition) const {
 
 Duration PartitionTracker::measure_leaderless_duration(const pb::PartitionEntry& partition,
                                                        Instant now) {
-  auto& [log_id, start_time] = leaderless_times_[{partition.partition_id()}];
-  if (std::exchange(log_id, partition.log_id()) != partition.log_id() || has_leader(partition)) {
-    start_time = now;
+  Attempt& attempt = attempts_[{partition.partition_id()}];
+  if (const bool is_led = has_leader(partition); is_led || attempt.log_id != partition.log_id()) {
+    attempt = {partition.log_id(), now, is_led};
   }
-  return now - start_time;
+  return now - attempt.start_time;
 }
 
 void PartitionTracker::add_phase_changes(const PartitionEntries& partitions,
-                                         pb::ControllerUpdate& update) const {
+                                         pb::ControllerUpdate& update,
+                                         Instant leader_time_min) const {
+  const auto had_leader = [&](const pb::PartitionEntry& partition) {
+    const auto attempt = attempts_.find({partition.partition_id()});
+    return attempt != attempts_.end() && attempt->second.log_id == partition.log_id() &&
+           attempt->second.has_had_leader && attempt->second.start_time > leader_time_min;
+  };
   // Pending partitions are established together, so that the ids in the map have no gaps.
   const bool can_establish = std::ranges::all_of(partitions, [&](const auto& entry) {
-    return entry.second.phase() != pb::PARTITION_PHASE_PENDING || has_leader(entry.second);
+    return entry.second.phase() != pb::PARTITION_PHASE_PENDING || has_leader(entry.second) ||
+           had_leader(entry.second);
   });
   for (const auto& [partition_id, partition] : partitions) {
     const bool is_pending = partition.phase() == pb::PARTITION_PHASE_PENDING;
     if (is_pending && partition_id <= last_partition_id_) {
       pb::PartitionEntry& changed = *update.add_partitions() = partition;
       changed.set_phase(pb::PARTITION_PHASE_UNIDENTIFIED);
+      changed.clear_is_first();
       changed.set_log_id(get_next_attempt({partition.log_id()}).value);
     } else if (is_pending && can_establish) {
       (*update.add_partitions() = partition).set_phase(pb::PARTITION_PHASE_ESTABLISHED);

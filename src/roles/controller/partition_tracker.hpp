@@ -19,8 +19,10 @@ class PartitionTracker {
   void record_report(NodeId node_id, const pb::NodeReport& report);
   void forget_node(NodeId node_id);
 
-  /// Adds to `update` the entries of `partitions` whose phase changes.
-  void add_phase_changes(const PartitionEntries& partitions, pb::ControllerUpdate& update) const;
+  /// Adds to `update` the entries of `partitions` whose phase changes. A pending partition also
+  /// counts as led if measure_leaderless_duration() has found a leader since `leader_time_min`.
+  void add_phase_changes(const PartitionEntries& partitions, pb::ControllerUpdate& update,
+                         Instant leader_time_min = kNever) const;
   /// Returns the highest id of a partition that may hold arenas, according to the reports.
   [[nodiscard]] PartitionId get_last_partition_id() const { return last_partition_id_; }
   [[nodiscard]] bool has_log(const pb::PartitionEntry& partition) const;
@@ -33,6 +35,13 @@ class PartitionTracker {
  private:
   using Members = std::map<NodeId, pb::MemberReport>;
 
+  struct Attempt {
+    uint64_t log_id = 0;
+    /// The log has had no leader since then.
+    Instant start_time{};
+    bool has_had_leader = false;
+  };
+
   [[nodiscard]] const Members& get_members(const pb::PartitionEntry& partition) const;
   /// Payloads count as a leader, because their log must not be replaced.
   [[nodiscard]] bool has_leader(const pb::PartitionEntry& partition) const;
@@ -40,8 +49,7 @@ class PartitionTracker {
   std::map<PartitionId, Members> members_;
   std::map<NodeId, std::vector<PartitionId>> reported_ids_;
   PartitionId last_partition_id_;
-  /// The log id that has had no leader, and since when.
-  std::map<PartitionId, std::pair<uint64_t, Instant>> leaderless_times_;
+  std::map<PartitionId, Attempt> attempts_;
 };
 
 }  // namespace tickarena

@@ -122,7 +122,7 @@ class Gateway::Implementation final : private HttpHandler {
       respond(
           HttpResponse{.headers = {{"Content-Type", "application/json"}}, .body = kOpenApiText});
     } else if (path.starts_with("/v1/") || !is_read) {
-      api_.handle_request(std::move(request), respond);
+      api_.handle_request(stream_id, std::move(request), respond);
     } else if (path == "/healthz") {
       respond(make_health_response());
     } else if (path == "/readyz") {

@@ -2,11 +2,11 @@
 
 #include <array>
 #include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_map.hpp>
 #include <chrono>
 #include <optional>
 #include <set>
 #include <string>
-#include <unordered_map>
 
 #include "base/environment.hpp"
 #include "cluster/auth/usage_limiter.hpp"
@@ -98,10 +98,14 @@ struct Audience {
   LogGeneration generation;
   FrameRing ring;
   protocol::StreamState state = protocol::StreamState::kLive;
-  /// See FanOut::kLargeAudienceSizeMin.
+  /// See WriteScheduler::kLargeAudienceSizeMin.
   bool is_large = false;
   /// Without the standby connections.
   uint32_t viewer_count = 0;
+  /// The spectators that were not blocked at the last sweep, and those who have joined since.
+  uint32_t reading_spectator_count = 0;
+  /// Each frame adds `reading_spectator_count`, and a write takes its SpectatorQueue's ticks.
+  uint32_t write_credit = 0;
   /// Viewers that hold the newest tick.
   ViewerLists current_viewers;
   /// Viewers that wait for the ring to reach their resume tick.
@@ -131,13 +135,18 @@ struct Audience {
 
   ViewerLists viewers_awaiting_snapshot;
   uint32_t standby_count = 0;
-  /// The spectators that were not blocked at the last sweep, and those who have joined since.
-  uint32_t reading_spectator_count = 0;
   /// When the last viewer left.
   Instant emptied_at{};
 };
 
-using ViewerMap = std::unordered_map<StreamId, Viewer>;
-using AudienceMap = std::unordered_map<ArenaId, Audience>;
+/// Returns true if the stream has yet to reach the tick from which the viewer can continue.
+[[nodiscard]] inline bool is_ahead_of_stream(const Viewer& viewer) {
+  return viewer.generation > viewer.audience->generation ||
+         viewer.next_tick > viewer.audience->ring.get_end_tick();
+}
+
+/// A lookup in std::unordered_map also reads the preceding node, which is one more cache miss.
+using ViewerMap = boost::unordered_map<StreamId, Viewer, std::hash<StreamId>>;
+using AudienceMap = boost::unordered_map<ArenaId, Audience, std::hash<ArenaId>>;
 
 }  // namespace tickarena

@@ -3,18 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
 
-#include "base/prefetch.hpp"
-#include "roles/router/arena_feed.hpp"
+#include "cluster/student_networks.hpp"
+#include "roles/router/feed_dispatcher.hpp"
+#include "roles/router/feed_load.hpp"
 #include "roles/router/viewer_loop.hpp"
 #include "roles/router/viewer_loop_queue.hpp"
 
 namespace tickarena {
 namespace {
 
-/// The number of arenas whose audience is reported to the controller.
-constexpr size_t kReportedAudienceCountMax = 16;
 /// From the first cluster map to FeedContext::restore_deadline.
 constexpr Duration kRestoreTimeout = 10s;
 
@@ -27,8 +25,7 @@ uint32_t compute_viewer_capacity(const RouterOptions& options, const Environment
 
 }  // namespace
 
-/// The router's main loop: routes peer messages to the arena feeds, and their updates to the
-/// viewer loops.
+/// The router's main loop: connects the arena feeds to the cluster and to the viewer loops.
 class Router::Implementation final : private PeerHandler, private ClusterObserver, private Poller {
  public:
   Implementation(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
@@ -65,10 +62,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     }
   }
 
-  ArenaFeed* find_feed(ArenaId arena_id) {
-    const auto found = feeds_.find(arena_id);
-    return found == feeds_.end() ? nullptr : found->second.get();
-  }
+  [[nodiscard]] const FeedTable& get_feeds() const { return feeds_; }
 
  private:
   struct Loop {
@@ -78,20 +72,13 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     std::map<ArenaId, uint32_t> viewer_counts;
   };
 
-  /// Returns the feed of the arena that `message` names, unless it is in another log generation.
-  template <typename Message>
-  ArenaFeed* find_feed_of_generation(const Message& message) {
-    ArenaFeed* feed = find_feed({message.arena_id()});
-    return feed != nullptr && feed->get_generation().value == message.log_generation() ? feed
-                                                                                       : nullptr;
-  }
-
   void add_viewer_loop(Environment& event_loop, uint32_t loop_count) {
     const size_t index = loops_.size();
     ViewerLoop::Callbacks callbacks{
         .send_request =
             [this, index](const FeedRequest& request) {
-              context_.environment.post([this, index, request] { handle_request(index, request); });
+              context_.environment.post(
+                  [this, index, request] { feeds_.handle_request(index, request); });
             },
         .report_viewer_counts =
             [this, index](std::map<ArenaId, uint32_t> counts) {
@@ -103,82 +90,6 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         {std::make_unique<ViewerLoopQueue>(event_loop),
          std::make_unique<ViewerLoop>(event_loop, token_authority_, quota_, session_links_,
                                       loop_count, std::move(callbacks))});
-  }
-
-  /// poll() closes the feed once it is unused.
-  ArenaFeed& open_feed(ArenaId arena_id) {
-    std::shared_ptr<ArenaFeed>& feed = feeds_[arena_id];
-    if (!feed) {
-      feed = std::make_shared<ArenaFeed>(context_, arena_id);
-      feed->use_links();
-      feed->watch();
-    }
-    return *feed;
-  }
-
-  void handle_request(size_t loop_index, const FeedRequest& request) {
-    ArenaFeed& feed = open_feed(request.arena_id);
-    switch (request.kind) {
-      case FeedRequest::Kind::kOpen:
-        feed.add_loop(loop_index);
-        break;
-      case FeedRequest::Kind::kClose:
-        feed.remove_loop(loop_index);
-        break;
-      case FeedRequest::Kind::kDeferFrames:
-      case FeedRequest::Kind::kExpediteFrames:
-        feed.set_frames_deferred(loop_index, request.kind == FeedRequest::Kind::kDeferFrames);
-        break;
-      case FeedRequest::Kind::kAddStudent:
-        feed.add_student();
-        break;
-      case FeedRequest::Kind::kSnapshot:
-        feed.request_snapshot(request.tick);
-        break;
-      case FeedRequest::Kind::kRevocations:
-        feed.send_watch();
-        break;
-      case FeedRequest::Kind::kAddSensor:
-        if (!feed.get_sensors().add_sensor(context_.environment.generate_random(), loop_index,
-                                           request.sensor_serial_number, *request.sensor)) {
-          context_.pending_updates[loop_index].add_update(
-              request.arena_id, SensorRefusal{request.sensor_serial_number});
-        }
-        break;
-      case FeedRequest::Kind::kRemoveSensor:
-        feed.get_sensors().remove_sensor(loop_index, request.sensor_serial_number);
-        break;
-    }
-  }
-
-  void handle_router_requests(NodeId router_id, const pb::FrameRequests& requests) {
-    for (const pb::FrameSource& source : requests.unsubscribes()) {
-      if (ArenaFeed* feed = find_feed({source.arena_id()})) {
-        feed->remove_router(router_id);
-      }
-    }
-    for (const pb::FrameSubscribe& subscribe : requests.subscribes()) {
-      open_feed({subscribe.arena_id()})
-          .add_router(router_id, {subscribe.log_generation()}, {subscribe.next_tick()});
-    }
-    for (const pb::FrameSource& source : requests.snapshot_requests()) {
-      if (ArenaFeed* feed = find_feed({source.arena_id()})) {
-        feed->request_snapshot_for_router(router_id);
-      }
-    }
-  }
-
-  void handle_access_update(NodeId node_id, const pb::WatchUpdate& update) {
-    for (const pb::ArenaRevocations& revocations : update.revocations()) {
-      ArenaFeed* feed = find_feed({revocations.arena_id()});
-      if (feed != nullptr &&
-          context_.cluster.find_leader(get_partition_id({revocations.arena_id()})) == node_id) {
-        feed->handle_revocations(revocations);
-      }
-    }
-    for (const pb::Presence& query : update.presence_queries()) {
-      collect_presence(node_id, query, 0);
-    }
   }
 
   /// Adds the viewers of each loop from `loop_index` on to `answer`, and then sends it.
@@ -203,81 +114,11 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   }
 
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override {
-    const auto size = static_cast<int>(message.size());
-    if (pb::WatchUpdate update;
-        channel == Channel::kWatch && update.ParseFromArray(message.data(), size)) {
-      handle_access_update(node_id, update);
-      for (const pb::WatchedArena& status : update.arenas()) {
-        // A deposed leader's status may arrive after its successor's.
-        ArenaFeed* feed = find_feed({status.arena_id()});
-        if (feed != nullptr &&
-            context_.cluster.find_leader(get_partition_id({status.arena_id()})) == node_id) {
-          feed->handle_status(status);
-        }
-      }
-      for (const pb::ParticipantLookup& answer : update.participants()) {
-        if (ArenaFeed* feed = find_feed_of_generation(answer)) {
-          feed->get_sensors().set_participant(answer.subject(), {answer.participant_id()});
-        }
-      }
-    } else if (channel != Channel::kFrame || !handle_frame_message(node_id, message)) {
+    if (!(channel == Channel::kWatch ? dispatcher_.handle_watch_message(node_id, message)
+                                     : dispatcher_.handle_frame_message(node_id, message))) {
       spdlog::warn("node {} sent a malformed message on channel {}", node_id,
                    static_cast<int>(channel));
       context_.network.reset_link(node_id);
-    }
-  }
-
-  /// Returns false for a malformed message.
-  bool handle_frame_message(NodeId node_id, ByteView bytes) {
-    if (!frame_reader_.read_message(bytes)) {
-      return false;
-    }
-    const Instant now = context_.environment.get_time();
-    handle_router_requests(node_id, frame_reader_.get_remainder().requests());
-    handle_frames(node_id, frame_reader_.get_frames(), now);
-    handle_deliveries(node_id, frame_reader_.get_remainder().deliveries(), now);
-    return true;
-  }
-
-  void handle_frames(NodeId node_id, const std::vector<SourceFrame>& frames, Instant now) {
-    frame_feeds_.clear();
-    for (const SourceFrame& frame : frames) {
-      frame_feeds_.push_back(find_feed(frame.arena_id));
-    }
-    // The frames of a phase have the same time.
-    std::optional<Instant> peer_closed_at;
-    std::optional<Instant> closed_at;
-    visit_with_prefetch(
-        frames.size(),
-        [this](size_t index, PrefetchStage stage) {
-          if (const ArenaFeed* feed = frame_feeds_[index]) {
-            feed->prefetch(stage);
-          }
-        },
-        [&](size_t index) {
-          const SourceFrame& frame = frames[index];
-          if (std::exchange(peer_closed_at, frame.closed_at) != frame.closed_at) {
-            closed_at = frame.closed_at
-                            ? context_.network.convert_peer_time(node_id, *frame.closed_at)
-                            : std::nullopt;
-          }
-          if (ArenaFeed* feed = frame_feeds_[index];
-              feed != nullptr && feed->get_generation() == frame.generation) {
-            feed->handle_frame(node_id, frame, closed_at, now);
-          }
-        });
-  }
-
-  void handle_deliveries(NodeId node_id, const pb::FrameDeliveries& deliveries, Instant now) {
-    for (const pb::ReplicaSnapshot& snapshot : deliveries.snapshots()) {
-      if (ArenaFeed* feed = find_feed_of_generation(snapshot)) {
-        feed->handle_snapshot(snapshot);
-      }
-    }
-    for (const pb::FrameSource& source : deliveries.ended_subscriptions()) {
-      if (ArenaFeed* feed = find_feed_of_generation(source)) {
-        feed->get_subscriptions().record_ended_subscription(node_id, {source.replica_id()}, now);
-      }
     }
   }
 
@@ -329,7 +170,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   }
 
   void on_history_changed() override {
-    feeds_.clear();
+    feeds_.discard_feeds();
     for (size_t index = 0; index < loops_.size(); ++index) {
       context_.pending_updates[index].take_updates();
       loops_[index].queue->post([&viewers = *loops_[index].viewers] {
@@ -354,11 +195,24 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     }
   }
 
+  /// Lets the leaders move replicas off simulators that no router reaches, without the controller.
+  void report_links(const pb::NodeLoad& load) {
+    for (const auto& [arena_id, feed] : feeds_) {
+      if (const auto leader_id = context_.cluster.find_leader(get_partition_id(arena_id))) {
+        pb::RouterLinks& links = *context_.outbox.get_watch_request(*leader_id).mutable_links();
+        *links.mutable_unlinked_node_ids() = load.unlinked_node_ids();
+      }
+    }
+  }
+
   void add_load(pb::NodeReport& report) override {
     for (const auto& [arena_id, feed] : feeds_) {
       feed->use_links();
     }
     pb::NodeLoad& load = *report.mutable_load();
+    if (!context_.cluster.is_map_current()) {
+      report_links(load);
+    }
     quota_.set_main_loop_utilization(load.main_loop_utilization());
     load.set_viewer_count(quota_.get_viewer_count());
     load.set_viewer_capacity(quota_.get_capacity(kSpectatorPriority));
@@ -370,39 +224,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         total_counts[arena_id] += count;
       }
     }
-    std::vector<std::pair<ArenaId, uint32_t>> audiences(total_counts.begin(), total_counts.end());
-    std::ranges::sort(audiences, std::greater{}, [](const auto& audience) {
-      return std::pair(audience.second, audience.first);
-    });
-    audiences.resize(std::min(audiences.size(), kReportedAudienceCountMax));
-    for (const auto& [arena_id, count] : audiences) {
-      pb::ArenaAudience& audience = *load.add_audiences();
-      audience.set_arena_id(arena_id.value);
-      audience.set_viewer_count(count);
-      const ArenaFeed* feed = find_feed(arena_id);
-      audience.set_is_stale(feed != nullptr && feed->is_in_state(protocol::StreamState::kStale));
-    }
-    const auto count_feeds = [&](protocol::StreamState state) {
-      // A valid token may name an arena in a partition that the cluster lacks.
-      return std::ranges::count_if(feeds_, [&](const auto& feed) {
-        return feed.second->is_in_state(state) &&
-               context_.cluster.find_partition(get_partition_id(feed.first)) != nullptr;
-      });
-    };
-    load.set_paused_arena_count(count_feeds(protocol::StreamState::kPaused));
-    load.set_stale_arena_count(count_feeds(protocol::StreamState::kStale));
-  }
-
-  void advance_feeds(Instant now) {
-    for (auto entry = feeds_.begin(); entry != feeds_.end();) {
-      if (ArenaFeed& feed = *entry->second; feed.is_unused()) {
-        feed.stop();
-        feeds_.erase(entry++);
-      } else {
-        feed.advance_if_idle(now);
-        ++entry;
-      }
-    }
+    add_feed_load(feeds_, total_counts, context_.cluster, load);
   }
 
   /// Replaces all that the loop `loop_index` missed while it was stalled.
@@ -417,7 +239,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   Instant poll() override {
     const Instant now = context_.environment.get_time();
     if (now >= next_advance_at_) {
-      advance_feeds(now);
+      feeds_.advance_feeds(now);
       std::ranges::for_each(context_.pending_updates, &PendingUpdates::expedite_updates);
       next_advance_at_ = now + ArenaFeed::kAdvanceInterval;
     }
@@ -433,7 +255,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       }
     }
     context_.outbox.flush(context_.network);
-    return feeds_.empty() ? kNever : next_advance_at_;
+    return feeds_.is_empty() ? kNever : next_advance_at_;
   }
 
   FeedContext context_;
@@ -441,11 +263,12 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   RouterOptions options_;
   ViewerQuota quota_;
   SessionLinks session_links_;
+  StudentNetworks student_networks_{context_.environment, context_.network};
   std::vector<Loop> loops_;
-  boost::unordered_flat_map<ArenaId, std::shared_ptr<ArenaFeed>, std::hash<ArenaId>> feeds_;
-  FrameMessageReader frame_reader_;
-  /// For each frame of `frame_reader_`, its feed or null.
-  std::vector<ArenaFeed*> frame_feeds_;
+  FeedTable feeds_{context_};
+  FeedDispatcher dispatcher_{context_, feeds_, [this](NodeId leader_id, const pb::Presence& query) {
+                               collect_presence(leader_id, query, 0);
+                             }};
   bool is_draining_ = false;
   Instant next_advance_at_ = Instant::min();
 };
@@ -468,7 +291,7 @@ void Router::set_draining(bool is_draining) {
 }
 
 void Router::corrupt_view(ArenaId arena_id) {
-  if (ArenaFeed* feed = implementation_->find_feed(arena_id)) {
+  if (ArenaFeed* feed = implementation_->get_feeds().find_feed(arena_id)) {
     feed->corrupt_view();
   }
 }

@@ -34,7 +34,8 @@ ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_aut
                    {.transfer_timeout = kSubscribeTimeout,
                     .response_headers = {{"Access-Control-Allow-Origin", "*"}}},
                    *this),
-      fan_out_(transport_, environment.get_metrics(), loop_count, callbacks_.send_request),
+      scheduler_(loop_count),
+      fan_out_(transport_, scheduler_, environment.get_metrics(), callbacks_.send_request),
       sensors_(transport_, callbacks_.send_request),
       relay_(environment, session_links, token_authority, transport_, *this),
       handover_(environment.generate_random(), loop_count),
@@ -125,9 +126,11 @@ Instant ViewerLoop::poll() {
       std::min(open_file_limit_ / 5, (open_file_limit_ - quota_.get_count()) / 3);
   http_server_.set_connection_count_max(
       std::max(kHttpConnectionCountMin, http_file_count / loop_count_));
-  Instant deadline = fan_out_.write_slice(now, spectator_counts_);
-  environment_.set_accept_interval(fan_out_.is_behind(now) ? kAcceptIntervalWhileBehind : 0ms);
-  if (fan_out_.is_overloaded(now)) {
+  environment_.begin_write_batch();
+  Instant deadline = fan_out_.write_slice(now);
+  environment_.end_write_batch();
+  environment_.set_accept_interval(scheduler_.is_behind(now) ? kAcceptIntervalWhileBehind : 0ms);
+  if (scheduler_.is_overloaded(now)) {
     quota_.record_overload(now);
   }
   measure_lateness(now);
@@ -143,7 +146,7 @@ Instant ViewerLoop::poll() {
 }
 
 void ViewerLoop::measure_lateness(Instant now) {
-  const bool is_behind = fan_out_.has_waiting_student() || now < updates_late_until_;
+  const bool is_behind = scheduler_.has_waiting_student() || now < updates_late_until_;
   late_since_ = is_behind ? std::min(late_since_, now) : kNever;
   if (late_since_ <= now - kLateDuration) {
     quota_.record_lateness(now);

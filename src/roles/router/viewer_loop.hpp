@@ -111,6 +111,7 @@ class ViewerLoop final : private HttpHandler,
   Callbacks callbacks_;
   WebSocketTransport transport_;
   HttpServer http_server_;
+  WriteScheduler scheduler_;
   FanOut fan_out_;
   ViewerSensors sensors_;
   CommandRelay relay_;
@@ -123,7 +124,6 @@ class ViewerLoop final : private HttpHandler,
   std::set<std::pair<Instant, StreamId>> unsubscribed_viewers_;
   uint32_t loop_count_;
   uint32_t open_file_limit_;
-  SpectatorCounts spectator_counts_;
   bool is_ready_ = false;
   /// Of the current series of refusals.
   Instant first_refusal_at_{};

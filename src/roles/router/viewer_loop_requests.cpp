@@ -91,6 +91,9 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
                       "the token names no arena; exchange it at POST /v1/arenas/{{id}}/join");
   }
   viewer.priority = claims->role == Role::kSpectator ? kSpectatorPriority : kStudentPriority;
+  if (viewer.priority == kStudentPriority) {
+    environment_.prioritize_network(environment_.get_client_network(viewer.stream_id));
+  }
   if (subscribe.is_standby &&
       (!quota_.has_standby_room() || quota_.is_late(environment_.get_time()))) {
     redirect_viewer(viewer.stream_id, {.retry_after_ms = kStandbyRetryTime / 1ms});
@@ -146,7 +149,7 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
 
 bool ViewerLoop::admit_viewer(const Viewer& viewer, ArenaId arena_id) {
   const bool lacks_cpu =
-      viewer.priority == kSpectatorPriority && fan_out_.is_overloaded(environment_.get_time());
+      viewer.priority == kSpectatorPriority && scheduler_.is_overloaded(environment_.get_time());
   if (viewer.lease && !lacks_cpu && !handover_.is_draining() &&
       quota_.try_acquire(viewer.priority)) {
     return true;

@@ -52,20 +52,10 @@ ViewerPresence ViewerLoop::get_presence(ArenaId arena_id) const {
 }
 
 void ViewerLoop::count_spectator(const Viewer& viewer) {
-  if (viewer.audience == nullptr || viewer.priority != kSpectatorPriority ||
-      viewer.blocked_since != kNever) {
-    return;
+  if (viewer.audience != nullptr && viewer.priority == kSpectatorPriority &&
+      viewer.blocked_since == kNever) {
+    scheduler_.count_spectator(*viewer.audience);
   }
-  Audience& audience = *viewer.audience;
-  const auto get_total = [&]() -> uint32_t& {
-    return audience.is_large ? spectator_counts_.in_large_audiences
-                             : spectator_counts_.in_small_audiences;
-  };
-  get_total() -= audience.reading_spectator_count++;
-  // Viewers are spread evenly over the loops.
-  audience.is_large =
-      audience.reading_spectator_count * loop_count_ >= FanOut::kLargeAudienceSizeMin;
-  get_total() += audience.reading_spectator_count;
 }
 
 void ViewerLoop::sweep_viewers(Instant now) {
@@ -75,10 +65,8 @@ void ViewerLoop::sweep_viewers(Instant now) {
   const std::shared_ptr<const RevocationSet> revocations = token_authority_.get_revocations();
   for (auto& [arena_id, audience] : audiences_) {
     audience.presence.clear();
-    audience.reading_spectator_count = 0;
-    audience.is_large = false;
   }
-  spectator_counts_ = {};
+  scheduler_.reset_spectator_counts(audiences_);
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
   handover_.start_period(viewers_.size(), now, next_sweep_at_);
   for (auto entry = viewers_.begin(); entry != viewers_.end();) {

@@ -45,9 +45,13 @@ LogSupervisor::LogSupervisor(Environment& environment, ClusterClient& cluster, L
       linked_at_(environment.get_time()) {
   cluster.add_observer(*this);
   cluster.set_history_store(log_host);
+  watch_controller_hosts();
+}
+
+void LogSupervisor::watch_controller_hosts() {
   // Controller hosts with empty directories must not begin a history beside this node's.
-  for (const ControllerAddress& controller : cluster.get_controllers()) {
-    log_host.watch_peer(controller.node_id);
+  for (const ControllerAddress& controller : cluster_.get_controllers()) {
+    log_host_.watch_peer(controller.node_id);
   }
 }
 
@@ -58,6 +62,7 @@ void LogSupervisor::on_map_changed() {
     update_penalty();
   }
   const pb::ClusterMap& map = cluster_.get_map();
+  log_host_.set_sparse(map.is_sparse());
   for (const auto* entries : {&map.partitions(), &map.pending_partitions()}) {
     for (const pb::PartitionEntry& entry : *entries) {
       const PartitionId partition_id{entry.partition_id()};
@@ -156,7 +161,10 @@ std::string LogSupervisor::find_member_problem(const PartitionStatus& status) co
   const uint32_t node_id = cluster_.get_description().node_id();
   const pb::PartitionEntry* partition = cluster_.find_partition(status.partition_id);
   const bool is_desired =
-      partition == nullptr || std::ranges::count(partition->desired_node_ids(), node_id) > 0;
+      status.partition_id == kControllerPartitionId
+          ? std::ranges::count(cluster_.get_controller_hosts().list_desired_ids(),
+                               NodeId{node_id}) > 0
+          : partition == nullptr || std::ranges::count(partition->desired_node_ids(), node_id) > 0;
   if (is_desired && std::ranges::count(status.voter_ids, NodeId{node_id}) == 0) {
     return "the member is not a voter yet";
   }

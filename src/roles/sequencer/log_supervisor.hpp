@@ -14,9 +14,11 @@ class LogSupervisor final : private ClusterObserver {
 
  private:
   void on_map_changed() override;
+  void on_controller_hosts_changed() override { watch_controller_hosts(); }
   void on_term_end(const pb::TermEnd& term_end) override;
   void add_load(pb::NodeReport& report) override;
 
+  void watch_controller_hosts();
   void add_recovery_plans(pb::NodeReport& report) const;
   void update_penalty();
   /// Returns why this node's member is not ready, or an empty string.

@@ -40,11 +40,14 @@ Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_
       backfill_(node, state_.get_table(), *blobs_, blob_store, repairer, partition_id),
       deletion_poller_(node, blob_store, partition_id) {
   blobs_->set_locator(std::bind_front(locate_blob, std::cref(state_.get_table())));
+  blobs_->set_state_confirmer(
+      std::bind_front(&LogHost::request_read_index, &node.log_host, partition_id));
 }
 
 Partition::~Partition() {
   // Reads in progress keep `blobs_` alive.
   blobs_->set_locator({});
+  blobs_->set_state_confirmer({});
   blobs_->reset();
 }
 
@@ -58,8 +61,11 @@ void Partition::apply_entry(const CommittedEntry& entry) {
       parsed.ParseFromArray(entry.payload.data(), static_cast<int>(entry.payload.size())));
   blobs_->set_applied_index(entry.index);
   state_.begin_entry(entry.index, parsed);
-  record_suspension_times(parsed);
+  record_suspension_times(entry.index, parsed);
   save_ages_.add_entry(entry.term, parsed);
+  if (!parsed.updates().empty()) {
+    blobs_->get_pack_store().get_upload_pacer().record_tick();
+  }
   if (leader_ == nullptr) {
     state_.apply_entry(parsed, nullptr);
     return;
@@ -73,7 +79,14 @@ void Partition::apply_entry(const CommittedEntry& entry) {
   }
 }
 
-void Partition::record_suspension_times(const pb::SequencerEntry& parsed) {
+void Partition::record_suspension_times(LogIndex index, const pb::SequencerEntry& parsed) {
+  if (!replay_end_index_) {
+    replay_end_index_ =
+        node_.log_host.get_status(partition_id_).value_or(PartitionStatus{}).last_index;
+  }
+  if (index <= *replay_end_index_) {
+    return;
+  }
   for (const pb::ControlRecord& record : parsed.records()) {
     if (record.has_suspension()) {
       suspension_times_[{record.arena_id()}] = node_.environment.get_time();

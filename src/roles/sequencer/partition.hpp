@@ -54,7 +54,7 @@ class Partition final : public StateMachine {
   [[nodiscard]] PartitionBlobs& get_blobs() { return *blobs_; }
 
  private:
-  void record_suspension_times(const pb::SequencerEntry& parsed);
+  void record_suspension_times(LogIndex index, const pb::SequencerEntry& parsed);
   /// Follows the application of `parsed`. A member whose WAL is full cannot append it.
   void send_deletion_notices(const CommittedEntry& entry, const pb::SequencerEntry& parsed) const;
   /// Sends nothing if the state, which has applied `index`, has the arena.
@@ -69,6 +69,8 @@ class Partition final : public StateMachine {
   std::shared_ptr<PartitionBlobs> blobs_;
   PartitionState state_;
   SuspensionTimes suspension_times_;
+  /// The log's end when this process applied its first entry. Entries up to it may be of any age.
+  std::optional<LogIndex> replay_end_index_;
   SaveAgeTracker save_ages_{node_, state_, partition_id_};
   std::unique_ptr<PartitionLeader> leader_;
   /// Null unless this member leads and has an object store.

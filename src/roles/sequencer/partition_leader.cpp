@@ -6,7 +6,6 @@
 #include "base/coverage.hpp"
 #include "base/metrics.hpp"
 #include "base/prefetch.hpp"
-#include "roles/sequencer/leadership/tick_schedule.hpp"
 #include "roles/sequencer/state/lost_blobs.hpp"
 
 namespace tickarena {
@@ -18,6 +17,9 @@ constexpr size_t kUncommittedEntryCountMax = 8;
 /// Further control records wait for the next entry, so that what gathered during a pause does not
 /// exceed the little disk space with which the log resumes.
 constexpr size_t kEntryRecordBytesMax = 256 << 10;
+/// Estimated CPU time per tick of an arena's messages, and of a router's write to one student.
+constexpr Duration kArenaMessageCost = 10us;
+constexpr Duration kStudentWriteCost = 10us;
 
 }  // namespace
 
@@ -83,7 +85,7 @@ Instant PartitionLeader::poll(Instant now) {
   }
   const bool has_proposed_entry = is_entry_unproposed_ && propose_entry();
   update_paused_state(has_proposed_entry);
-  deadline_ = get_next_tick_deadline(context_.partition_id, deadline_, now);
+  deadline_ = context_.get_next_deadline(deadline_, now);
   return deadline_;
 }
 
@@ -345,6 +347,15 @@ void PartitionLeader::run_maintenance() {
   index_builder_.advance();
   directory_sweeper_.fence_old_tickets();
   directory_sweeper_.resolve_next_page();
+}
+
+Duration PartitionLeader::estimate_tick_work() const {
+  Duration work{};
+  for (const auto& [arena_id, arena] : live_arena_index_) {
+    work += kArenaMessageCost + arena->get_tick_cost() +
+            static_cast<int64_t>(arena->get_sessions().get_connection_count()) * kStudentWriteCost;
+  }
+  return work;
 }
 
 pb::PartitionLoad PartitionLeader::measure_load(Instant now) {

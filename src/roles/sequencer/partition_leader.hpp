@@ -52,6 +52,8 @@ class PartitionLeader final : public StateObserver {
   [[nodiscard]] Term get_term() const { return context_.term; }
   /// The command rate is the mean since the previous call.
   [[nodiscard]] pb::PartitionLoad measure_load(Instant now);
+  /// Returns PhasePlanner::PartitionWork::work.
+  [[nodiscard]] Duration estimate_tick_work() const;
 
  private:
   void on_arena_created(const Result<pb::ArenaDescription>& arena) override;

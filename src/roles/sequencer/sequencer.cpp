@@ -9,6 +9,7 @@
 
 #include "base/assert.hpp"
 #include "base/prefetch.hpp"
+#include "cluster/student_networks.hpp"
 #include "roles/sequencer/fetch_service.hpp"
 #include "roles/sequencer/leadership/capacity_tracker.hpp"
 #include "roles/sequencer/log_supervisor.hpp"
@@ -111,7 +112,18 @@ class Sequencer::Implementation final : private StateMachineProvider,
     });
   }
 
+  void update_phases() {
+    std::vector<PhasePlanner::PartitionWork> works;
+    for (auto& [partition_id, partition] : partitions_) {
+      if (const PartitionLeader* leader = partition.get_leader()) {
+        works.push_back({partition_id, leader->estimate_tick_work()});
+      }
+    }
+    node_.phases.update_phases(std::move(works), node_.environment.get_time());
+  }
+
   void add_load(pb::NodeReport& report) override {
+    update_phases();
     pb::SimulatorLoad own_load;
     *own_load.mutable_node_load() = report.load();
     capacity_.record_load(node_.network.get_node_id(), own_load, node_.environment.get_time());
@@ -317,6 +329,10 @@ class Sequencer::Implementation final : private StateMachineProvider,
   }
 
   void handle_watch_request(NodeId router_id, const pb::WatchRequest& request) {
+    if (request.has_links()) {
+      node_.simulators.record_router_links(router_id, request.links(),
+                                           node_.environment.get_time());
+    }
     for (const uint64_t arena_id : request.unwatched_arena_ids()) {
       if (PartitionLeader* leader = find_leader(get_partition_id({arena_id}))) {
         leader->unwatch_arena(router_id, {arena_id});
@@ -366,6 +382,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
   NodeContext node_;
   ClusterClient& cluster_;
   CapacityTracker capacity_{cluster_};
+  StudentNetworks student_networks_{node_.environment, node_.network};
   BlobStore blob_store_;
   BlobRepairer blob_repairer_;
   PackStore pack_store_{node_.environment, node_.options.offload.store};

@@ -5,8 +5,8 @@
 namespace tickarena {
 namespace {
 
-/// No viewer waits for a hash report, so reports share a few writes per tick period.
-constexpr Duration kReportInterval = 8ms;
+/// No viewer waits for a hash report, so all reports of a tick period share one write.
+constexpr Duration kReportInterval = 15ms;
 
 }  // namespace
 

@@ -385,6 +385,9 @@ void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now
       report_hashes(output, report);
     }
   }
+  if (report != nullptr && report->first_tick() <= last_urgent_tick.value) {
+    report->set_body_count(producer_->get_world().get_engine().get_statistics().body_count);
+  }
   if (job.divergence) {
     if (!unreported_hashes_.is_empty()) {
       start_report();

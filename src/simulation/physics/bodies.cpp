@@ -7,6 +7,7 @@
 #include "simulation/physics/resting_digest.hpp"
 #include "simulation/physics/sleep.hpp"
 #include "simulation/physics/state_hash.hpp"
+#include "simulation/physics/wide_math.hpp"
 #include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
@@ -245,8 +246,11 @@ Precise compute_precise_velocity_change(const BodyProperties& properties, int64_
   constexpr int kShift =
       kMassFractionBits + kFixedFractionBits + kPreciseShift - kForceFractionBits;
   constexpr Precise kChangeMax = to_precise(int64_t{kFixedOne} << 16);
-  const Int128 change = (Int128{force} << kShift) / (Int128{properties.mass} * kSubstepsPerSecond);
-  return static_cast<Precise>(std::clamp<Int128>(change, -kChangeMax, kChangeMax));
+  constexpr Precise kAccelerationMax = kChangeMax * kSubstepsPerSecond;
+  const Int128 acceleration = divide_wide(Int128{force} << kShift, properties.mass);
+  return static_cast<Precise>(
+             std::clamp<Int128>(acceleration, -kAccelerationMax, kAccelerationMax)) /
+         kSubstepsPerSecond;
 }
 
 Result<BodyId> Engine::create_body(const BodyDefinition& definition, bool is_asleep) {

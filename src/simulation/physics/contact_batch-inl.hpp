@@ -29,11 +29,18 @@ inline constexpr int32_t kFlatImpactGapMax = to_q<kImpulseFractionBits>(0.001 * 
 /// A batch stores each body index times this, so that the processor's addressing can scale it.
 inline constexpr uint32_t kOffsetsPerBody = 4;
 
-template <typename Record, typename Member>
-HWY_INLINE auto locate_bodies(Record* records, Member member, const uint16_t* offsets) {
-  auto rows = locate_rows(records, member, offsets);
-  rows.stride /= kOffsetsPerBody;
-  return rows;
+/// The scaled indices of bodies A and B.
+using BodyOffsets = std::array<uint16_t, 2>;
+
+/// Locates `member` of the record of each lane's body A (`kSide` 0) or B.
+template <int kSide, typename Record, typename Member>
+HWY_INLINE auto locate_bodies(Record* records, Member member, const BodyOffsets* offsets) {
+  // Otherwise the compiler keeps the offsets of an earlier call, in spilled registers.
+  asm volatile("" : "+r"(offsets));
+  auto rows = locate_rows(records, member, &(*offsets)[kSide]);
+  return [rows, offsets](uint32_t lane) {
+    return rows.locate_byte(sizeof(Record) / kOffsetsPerBody * offsets[lane][kSide]);
+  };
 }
 
 struct Arms {
@@ -53,8 +60,7 @@ struct PointConstraint {
 
 template <int kPointCount>
 struct ContactBatch {
-  alignas(kLaneCount * sizeof(int32_t)) uint16_t offsets_a[kLaneCount];
-  uint16_t offsets_b[kLaneCount];
+  alignas(kLaneCount * sizeof(int32_t)) BodyOffsets offsets[kLaneCount];
   PointVector normal;
   IntVector share_a;
   IntVector immovable_mask;
@@ -86,37 +92,19 @@ struct TwistPair {
   RowVectors a, b;
 };
 
-/// The pairs of one batch.
-template <typename StateType>
-struct BatchSources {
-  using PairType = std::conditional_t<std::is_const_v<StateType>, const Pair, Pair>;
-
-  HWY_INLINE BatchSources(StateType& state, const ContactGraph& graph,
-                          const uint16_t* contact_indices) {
-    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-      const ContactGraph::Contact contact = graph.get_contacts()[contact_indices[lane]];
-      auto& list = state.pair_lists[contact.pair_kind];
-      pairs.rows[lane] = &list.pairs[contact.pair_index];
-      materials.rows[lane] = &list.materials[contact.pair_index];
-      point_counts[lane] = get_point_count(static_cast<PairKind>(contact.pair_kind));
-    }
-  }
-
-  template <typename Row>
-  struct Pointers {
-    HWY_INLINE Row* operator()(uint32_t lane) const { return rows[lane]; }
-    Row* rows[kLaneCount];
+/// Locates the element of each lane's pair in the PairList member `kElements`.
+template <auto kElements, typename StateType, typename Batch>
+HWY_INLINE auto locate_pairs(StateType& state, const ContactGraph& graph, const Batch& batch) {
+  return [&state, &batch, contacts = graph.get_contacts().data()](uint32_t lane) {
+    const ContactGraph::Contact& contact = contacts[batch.contact_indices[lane]];
+    return &(state.pair_lists[contact.pair_kind].*kElements)[contact.pair_index];
   };
-
-  int32_t point_counts[kLaneCount];
-  Pointers<PairType> pairs;
-  Pointers<const PairMaterial> materials;
-};
+}
 
 template <typename Batch, typename Record, typename Member>
 HWY_INLINE TwistPair load_twists(const Batch& batch, const Record* records, Member member) {
-  return {load_rows(locate_bodies(records, member, batch.offsets_a)),
-          load_rows(locate_bodies(records, member, batch.offsets_b))};
+  return {load_rows(locate_bodies<0>(records, member, batch.offsets)),
+          load_rows(locate_bodies<1>(records, member, batch.offsets))};
 }
 
 HWY_INLINE WideVector project_linear(const TwistPair& twists, PointVector direction) {
@@ -189,15 +177,20 @@ HWY_INLINE void assign_contacts(ContactBatch<kPointCount>& batch,
 /// Computes all that depends on the manifolds and materials. The separations are those of the start
 /// of the step.
 template <int kPointCount>
-HWY_INLINE void load_geometry(ContactBatch<kPointCount>& batch,
-                              const BatchSources<const State>& sources, const ContactGraph& graph) {
+HWY_INLINE void load_geometry(ContactBatch<kPointCount>& batch, const State& state,
+                              const ContactGraph& graph) {
   constexpr int32_t kCouplingOne = 1 << kCouplingFractionBits;
-  for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-    batch.offsets_a[lane] = kOffsetsPerBody * sources.pairs(lane)->index_a;
-    batch.offsets_b[lane] = kOffsetsPerBody * sources.pairs(lane)->index_b;
-  }
+  static_assert(std::endian::native == std::endian::little && kOffsetsPerBody == 1 << 2);
+  const ContactGraph::Contact* const contacts = graph.get_contacts().data();
+  // Its x holds both body indices, and the high half of its y the PairKind.
+  const RowVectors contact =
+      load_rows([&](uint32_t lane) { return &contacts[batch.contact_indices[lane]]; });
+  const IntVector offsets = shift_left<2>(contact.x);
+  std::memcpy(batch.offsets, &offsets, sizeof(offsets));
+  const Mask has_two_points =
+      shift_right<16>(contact.y) > static_cast<int32_t>(PairKind::kBoxes) - 1;
   const Manifold* const manifolds = graph.get_manifolds().data();
-  const RowVectors material = load_rows(sources.materials);
+  const RowVectors material = load_rows(locate_pairs<&PairList::materials>(state, graph, batch));
   const RowVectors frame =
       load_rows(locate_rows(manifolds, &Manifold::frame, batch.contact_indices));
   batch.normal = {shift_right<2>(frame.x + 2), shift_right<2>(frame.y + 2)};
@@ -209,21 +202,23 @@ HWY_INLINE void load_geometry(ContactBatch<kPointCount>& batch,
   const Arms weighted_tangent_arms = weight_arms(batch.tangent_arms, batch.share_a);
   batch.tangent_mass = compute_reciprocal(
       kCouplingOne + compute_coupling(weighted_tangent_arms, batch.tangent_arms));
+  RowVectors row = load_rows(locate_rows(manifolds, &Manifold::first_point, batch.contact_indices));
   for (int index = 0; index < kPointCount; ++index) {
     // An absent second point repeats the first without mass, so that it exerts no impulse.
-    const Mask is_present = load_lanes(sources.point_counts) > index;
-    const RowVectors row = load_rows([&, index](uint32_t lane) {
-      const Manifold& manifold = manifolds[batch.contact_indices[lane]];
-      return index == 1 && sources.point_counts[lane] == 2 ? &manifold.second_point
-                                                           : &manifold.first_point;
-    });
+    if (index == 1) {
+      const RowVectors second =
+          load_rows(locate_rows(manifolds, &Manifold::second_point, batch.contact_indices));
+      row = {select(has_two_points, second.x, row.x), select(has_two_points, second.y, row.y),
+             select(has_two_points, second.z, row.z), select(has_two_points, second.w, row.w)};
+    }
     PointConstraint& point = batch.points[index];
     point.arms = {row.y, row.z};
     batch.restitution = select(row.w < 0, 0, max(batch.restitution, shift_right<16>(row.w)));
     const Arms weighted_arms = weight_arms(point.arms, batch.share_a);
-    point.mass =
-        select(is_present,
-               compute_reciprocal(kCouplingOne + compute_coupling(weighted_arms, point.arms)), 0);
+    point.mass = compute_reciprocal(kCouplingOne + compute_coupling(weighted_arms, point.arms));
+    if (index == 1) {
+      point.mass = select(has_two_points, point.mass, 0);
+    }
     point.tangent_coupling = compute_coupling(weighted_tangent_arms, point.arms);
     point.separation = point.initial_separation =
         round_shift<kFixedFractionBits - kImpulseFractionBits>(row.x * kSubstepsPerSecond);

@@ -16,21 +16,17 @@ namespace tickarena::physics::HWY_NAMESPACE {
 namespace {
 
 template <int kPointCount>
-HWY_INLINE void load_constants(ContactBatch<kPointCount>& batch,
-                               const BatchSources<const State>& sources, Workspace& workspace) {
-  int32_t compliances[kLaneCount];
-  int32_t iteration_counts[kLaneCount];
-  for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-    const uint32_t contact_index = batch.contact_indices[lane];
-    compliances[lane] = workspace.stiffness_selector.get_compliance(contact_index);
-    iteration_counts[lane] = workspace.stiffness_selector.get_iteration_count(contact_index);
-  }
-  batch.compliance = load_lanes(compliances);
-  batch.iteration_count = load_lanes(iteration_counts);
-  batch.iteration_count_max = std::ranges::max(iteration_counts);
+HWY_INLINE void load_constants(ContactBatch<kPointCount>& batch, const State& state,
+                               Workspace& workspace) {
+  const auto* const stiffnesses = workspace.stiffness_selector.get_stiffnesses();
+  const RowVectors stiffness =
+      load_rows([&](uint32_t lane) { return &stiffnesses[batch.contact_indices[lane]]; });
+  batch.compliance = stiffness.x;
+  batch.iteration_count = stiffness.y;
+  batch.iteration_count_max = get_lane_max(stiffness.y);
   int32_t& iteration_count_max = workspace.contact_batches.iteration_count_max;
   iteration_count_max = std::max(iteration_count_max, batch.iteration_count_max);
-  load_geometry(batch, sources, workspace.graph);
+  load_geometry(batch, state, workspace.graph);
 }
 
 /// Appends a batch for the first of `contact_indices` to the storage, and returns its address.
@@ -49,12 +45,11 @@ HWY_INLINE ContactBatchAddress append_batch(const State& state, Workspace& works
     ContactBatchAddress& contact_address = contact_addresses[batch.contact_indices[lane]] = address;
     contact_address.lane = static_cast<uint8_t>(lane);
   }
-  const BatchSources sources(state, workspace.graph, batch.contact_indices);
-  load_constants(batch, sources, workspace);
-  const RowVectors pair = load_rows(sources.pairs);
+  load_constants(batch, state, workspace);
+  const RowVectors pair = load_rows(locate_pairs<&PairList::pairs>(state, workspace.graph, batch));
   for (int index = 0; index < kPointCount; ++index) {
     batch.points[index].impulse =
-        index == 0 ? pair.z : select(load_lanes(sources.point_counts) > index, pair.w, 0);
+        index == 0 ? pair.z : select(batch.points[index].mass > 0, pair.w, 0);
     batch.points[index].step_impulse = 0;
   }
   batch.tangent_impulse = pair.y;
@@ -77,7 +72,7 @@ struct BatchUpdater {
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, const State& state,
                              Workspace& workspace) const {
     if (std::exchange(batch.is_outdated, false)) {
-      load_constants(batch, BatchSources(state, workspace.graph, batch.contact_indices), workspace);
+      load_constants(batch, state, workspace);
       update_separations(batch, workspace.solver_bodies.data());
     }
   }
@@ -172,9 +167,10 @@ void prepare_contacts(const State& state, Workspace& workspace) {
   store.byte_count = 0;
   store.contact_count = 0;
   store.iteration_count_max = 0;
-  // A batch has at most one contact of each body.
-  workspace.contact_target =
-      select_kernel_target(std::min(state.contact_count, state.moved_body_count));
+  // A batch has contacts of one color, and so at most one of each body.
+  constexpr uint32_t kTypicalColorCount = 3;
+  workspace.contact_target = select_kernel_target(std::min(
+      (state.contact_count + kTypicalColorCount - 1) / kTypicalColorCount, state.moved_body_count));
   prepare_new_contacts(state, workspace);
 }
 

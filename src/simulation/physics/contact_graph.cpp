@@ -7,10 +7,14 @@
 namespace tickarena::physics {
 
 void ContactGraph::reserve(uint32_t count) {
-  grow_to(contacts_, contact_count_ + count);
-  grow_to(manifolds_, contact_count_ + count + 1);
-  grow_to(start_manifolds_, contact_count_ + count);
-  grow_to(next_links_, size_t{2} * (contact_count_ + count + 1));
+  // One more contact pads the last row that a kernel loads.
+  if (const size_t size = contact_count_ + count + 1; size > contacts_.size()) {
+    grow_to(contacts_, size);
+    group_indices_.resize(contacts_.size());
+    manifolds_.resize(contacts_.size());
+    start_manifolds_.resize(contacts_.size());
+    next_links_.resize(2 * contacts_.size());
+  }
 }
 
 void ContactGraph::save_start_manifold(uint32_t contact_index) {
@@ -37,32 +41,37 @@ std::span<const ContactGraph::Group> ContactGraph::build_groups(std::span<const 
   groups_.reserve(group_sizes_.size());
   // Each size becomes the offset at which the group's next contact is written.
   uint32_t offset = 0;
-  const auto add_groups = [&](uint32_t first_color, uint32_t color_limit) {
-    for (uint32_t color = first_color; color < color_limit; ++color) {
-      const auto sizes = std::span(group_sizes_)
-                             .subspan(size_t{kBucketsPerColor} * color)
-                             .first<kBucketsPerColor>();
-      const uint32_t two_point_count = sizes[0] + sizes[1];
-      if (const uint32_t size = two_point_count + sizes[2] + sizes[3]; size != 0) {
-        groups_.push_back(
-            {color, two_point_count, std::span(sorted_contact_indices_).subspan(offset, size)});
-        for (uint32_t& bucket_size : sizes) {
-          offset += std::exchange(bucket_size, offset);
-        }
+  const auto get_sizes = [&](uint32_t color) {
+    return std::span(group_sizes_)
+        .subspan(size_t{kBucketsPerColor} * color)
+        .first<kBucketsPerColor>();
+  };
+  const auto add_group = [&](uint32_t color) {
+    const auto sizes = get_sizes(color);
+    const uint32_t two_point_count = sizes[0] + sizes[1];
+    if (const uint32_t size = two_point_count + sizes[2] + sizes[3]; size != 0) {
+      groups_.push_back(
+          {color, two_point_count, std::span(sorted_contact_indices_).subspan(offset, size)});
+      for (uint32_t& bucket_size : sizes) {
+        offset += std::exchange(bucket_size, offset);
       }
     }
   };
-  add_groups(0, used_overflow_color_count_);
-  add_groups(kOverflowColorCount, kUnsolvedColor);
-  const size_t solved_group_count = groups_.size();
-  add_groups(kUnsolvedColor, kUnsolvedColor + 1);
-  groups_.resize(solved_group_count);
-  for (const uint16_t index : order) {
-    sorted_contact_indices_[group_sizes_[contacts_[index].group_index]++] = index;
+  for (uint32_t color = 0; color < used_overflow_color_count_; ++color) {
+    add_group(color);
   }
-  std::fill_n(group_sizes_.begin(), size_t{kBucketsPerColor} * used_overflow_color_count_, 0);
-  std::fill(group_sizes_.begin() + ptrdiff_t{kBucketsPerColor} * kOverflowColorCount,
-            group_sizes_.end(), 0);
+  for (uint32_t bits = std::exchange(new_colors_, 0); bits != 0; bits &= bits - 1) {
+    add_group(kOverflowColorCount + std::countr_zero(bits));
+  }
+  const size_t solved_group_count = groups_.size();
+  add_group(kUnsolvedColor);
+  for (const uint16_t index : order) {
+    sorted_contact_indices_[group_sizes_[group_indices_[index]]++] = index;
+  }
+  for (const Group& group : groups_) {
+    std::ranges::fill(get_sizes(group.color), 0);
+  }
+  groups_.resize(solved_group_count);
   return groups_;
 }
 

@@ -58,12 +58,12 @@ class ContactGraph {
   /// The colors that contacts between two dynamic bodies take first.
   static constexpr int32_t kDynamicColors = 0xFF;
 
+  /// The kernels load it as the first half of a row.
   struct Contact {
     uint16_t index_a;
     uint16_t index_b;
     uint16_t pair_index;
-    uint16_t group_index : 13;
-    uint16_t pair_kind : 3;
+    uint16_t pair_kind;
   };
 
   /// The contacts of one color.
@@ -95,6 +95,7 @@ class ContactGraph {
                                                         : 31 - std::countl_zero(free_colors);
       colors_a |= (1U << bit_index) & mask_a;
       colors_b |= (1U << bit_index) & mask_b;
+      new_colors_ |= 1U << bit_index;
       color = kOverflowColorCount + bit_index;
     } else {
       color = assign_overflow_color(pair, share_a);
@@ -103,7 +104,8 @@ class ContactGraph {
         kBucketsPerColor * color + ((is_open ? 1 : 0) ^ (get_point_count(kind) == 2 ? 0 : 3));
     ++group_sizes_[group_index];
     contacts_[contact_count_] = {pair.index_a, pair.index_b, static_cast<uint16_t>(pair_index),
-                                 static_cast<uint16_t>(group_index), static_cast<uint16_t>(kind)};
+                                 static_cast<uint16_t>(kind)};
+    group_indices_[contact_count_] = static_cast<uint16_t>(group_index);
     const uint32_t link = 2 * (contact_count_ + 1);
     next_links_[link] = std::exchange(first_links_[pair.index_a], link & mask_a);
     next_links_[link + 1] = std::exchange(first_links_[pair.index_b], (link + 1) & mask_b);
@@ -141,7 +143,7 @@ class ContactGraph {
 
   /// Returns false for a contact that has found no color.
   [[nodiscard]] bool is_solved(uint32_t contact_index) const {
-    return contacts_[contact_index].group_index < kBucketsPerColor * kUnsolvedColor;
+    return group_indices_[contact_index] < kBucketsPerColor * kUnsolvedColor;
   }
 
   /// Keeps a copy of the contact's manifold, which is about to get the geometry of the middle of
@@ -171,6 +173,7 @@ class ContactGraph {
   uint32_t assign_overflow_color(const Pair& pair, int32_t share_a);
 
   std::vector<Contact> contacts_;
+  std::vector<uint16_t> group_indices_;
   std::vector<Manifold> manifolds_;
   uint32_t contact_count_ = 0;
   /// Valid for `midstep_contacts_`.
@@ -184,6 +187,8 @@ class ContactGraph {
   std::vector<uint32_t> used_colors_ = std::vector<uint32_t>(kBodyCountMax + 3);
   std::vector<uint16_t> next_overflow_colors_ = std::vector<uint16_t>(kBodyCountMax);
   uint32_t used_overflow_color_count_ = 0;
+  /// One bit per regular color that has received a contact since build_groups().
+  uint32_t new_colors_ = 0;
   std::array<uint32_t, size_t{kBucketsPerColor} * (kUnsolvedColor + 1)> group_sizes_{};
   std::vector<uint16_t> sorted_contact_indices_;
   std::vector<Group> groups_;

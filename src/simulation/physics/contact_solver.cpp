@@ -53,10 +53,10 @@ HWY_INLINE void apply_impulses(const ContactBatch<kPointCount>& batch, const Twi
       scale(round_shift<kConstraintToBodyShift>(torque_b), kUnitOne - batch.share_a);
   const auto& [a, b] = velocities;
   store_rows({limit_speed(a.x - x_a), limit_speed(a.y - y_a), limit_speed(a.z - spin_a), 0},
-             locate_bodies(bodies, &SolverBody::velocity, batch.offsets_a));
+             locate_bodies<0>(bodies, &SolverBody::velocity, batch.offsets));
   store_rows(
       {limit_speed(b.x + (x - x_a)), limit_speed(b.y + (y - y_a)), limit_speed(b.z + spin_b), 0},
-      locate_bodies(bodies, &SolverBody::velocity, batch.offsets_b));
+      locate_bodies<1>(bodies, &SolverBody::velocity, batch.offsets));
 }
 
 struct BatchWarmStarter {
@@ -210,10 +210,12 @@ struct BatchFinisher {
   template <int kPointCount>
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, State& state,
                              Workspace& workspace) const {
-    const BatchSources sources(state, workspace.graph, batch.contact_indices);
-    store_rows({load_rows(sources.pairs).x, batch.tangent_impulse, batch.points[0].impulse,
+    // The pair's first field holds both body indices.
+    IntVector offsets;
+    std::memcpy(static_cast<void*>(&offsets), batch.offsets, sizeof(offsets));
+    store_rows({shift_right<2>(offsets), batch.tangent_impulse, batch.points[0].impulse,
                 kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0},
-               sources.pairs);
+               locate_pairs<&PairList::pairs>(state, workspace.graph, batch));
   }
 };
 

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "simulation/physics/memory.hpp"
+#include "simulation/physics/wide_math.hpp"
 
 namespace tickarena::physics {
 namespace {
@@ -25,9 +25,13 @@ constexpr int64_t kPivotMin = kUnitOne >> 25;
 /// Bounds every product, so that sums of kRowCountMax of them cannot overflow.
 constexpr int64_t kProductMax = int64_t{1} << 52;
 
+/// Those of DirectRow::responses. With the impulse shifted too, the high word of their product is
+/// the change of a velocity. A Jacobian is below 2^10, and a change of an impulse below 2^20.
+constexpr int kResponseFractionBits = 53;
+
 /// Multiplies by a factor with 30 fraction bits. The result must fit.
 int64_t multiply_wide(int64_t value, int64_t factor) {
-  return static_cast<int64_t>((Int128{value} * factor + kUnitOne / 2) >> kUnitFractionBits);
+  return shift_wide<kUnitFractionBits>(Int128{value} * factor + kUnitOne / 2);
 }
 
 /// The same for the factors of a matrix, whose range only its conditioning bounds.
@@ -38,26 +42,30 @@ int64_t multiply_saturating(int64_t value, int64_t factor) {
       high_word < -kHighWordLimit || high_word >= kHighWordLimit) [[unlikely]] {
     return high_word < 0 ? -kProductMax : kProductMax;
   }
-  return static_cast<int64_t>(product >> kUnitFractionBits);
+  return shift_wide<kUnitFractionBits>(product);
 }
 
+template <int kShift = kFixedFractionBits>
 int64_t project_twist(const std::array<Fixed, 3>& jacobian, const std::array<int64_t, 3>& twist) {
-  return static_cast<int64_t>((Int128{jacobian[0]} * twist[0] + Int128{jacobian[1]} * twist[1] +
-                               Int128{jacobian[2]} * twist[2]) >>
-                              kFixedFractionBits);
+  return shift_wide<kShift>(Int128{jacobian[0]} * twist[0] + Int128{jacobian[1]} * twist[1] +
+                            Int128{jacobian[2]} * twist[2]);
 }
 
-/// Returns the Q33.30 change in the weighted velocity of `row` per unit of impulse on `other`.
-int64_t compute_matrix_entry(const DirectRow& row, const DirectRow& other) {
-  int64_t sum = 0;
-  for (const int side : {0, 1}) {
-    for (const int other_side : {0, 1}) {
-      if (row.is_dynamic[side] && row.body_indices[side] == other.body_indices[other_side]) {
-        sum += project_twist(row.jacobians[side], other.responses[other_side]);
-      }
-    }
-  }
-  return multiply_wide(sum, row.velocity_weight);
+/// Returns a Q33.30 term of the matrix.
+int64_t project_response(const std::array<Fixed, 3>& jacobian,
+                         const std::array<int64_t, 3>& response) {
+  return project_twist<kFixedFractionBits + kResponseFractionBits - kUnitFractionBits>(jacobian,
+                                                                                       response);
+}
+
+int64_t weight_velocity(const DirectRow& row, int64_t velocity) {
+  return row.velocity_weight == kUnitOne ? velocity : multiply_wide(velocity, row.velocity_weight);
+}
+
+/// Returns the Q33.30 change in the weighted velocity of `row` per unit of its own impulse.
+int64_t compute_diagonal_entry(const DirectRow& row) {
+  return weight_velocity(row, project_response(row.jacobians[0], row.responses[0]) +
+                                  project_response(row.jacobians[1], row.responses[1]));
 }
 
 int64_t invert_pivot(int64_t pivot) {
@@ -66,16 +74,74 @@ int64_t invert_pivot(int64_t pivot) {
                               static_cast<uint64_t>(std::max(pivot, kPivotMin)));
 }
 
+/// The non-zero columns of one row of a matrix with at most 64 columns.
+class SmallColumnSet {
+ public:
+  static constexpr size_t kCapacity = 64;
+
+  static void begin_row(uint32_t /*index*/) {}
+  [[nodiscard]] bool is_empty() const { return bits_ == 0; }
+  [[nodiscard]] bool contains(uint32_t column) const { return ((bits_ >> column) & 1) != 0; }
+  void insert(uint32_t column) { bits_ |= uint64_t{1} << column; }
+  uint32_t pop_first() { return std::countr_zero(std::exchange(bits_, bits_ & (bits_ - 1))); }
+
+ private:
+  uint64_t bits_ = 0;
+};
+
+/// The same for any matrix. The columns within 32 of the diagonal stay in a register.
+class BandedColumnSet {
+ public:
+  /// The set must be empty.
+  void begin_row(uint32_t index) { band_begin_ = index - std::min(index, 32U); }
+  [[nodiscard]] bool is_empty() const { return band_.is_empty() && distant_columns_.is_empty(); }
+
+  [[nodiscard]] bool contains(uint32_t column) const {
+    return is_in_band(column) ? band_.contains(column - band_begin_)
+                              : distant_columns_.contains(column);
+  }
+
+  void insert(uint32_t column) {
+    if (is_in_band(column)) [[likely]] {
+      band_.insert(column - band_begin_);
+    } else {
+      distant_columns_.insert(column);
+    }
+  }
+
+  uint32_t pop_first() {
+    if (!distant_columns_.is_empty()) [[unlikely]] {
+      if (const uint32_t column = distant_columns_.get_first();
+          band_.is_empty() || column < band_begin_) {
+        distant_columns_.erase(column);
+        return column;
+      }
+    }
+    return band_begin_ + band_.pop_first();
+  }
+
+ private:
+  [[nodiscard]] bool is_in_band(uint32_t column) const {
+    return column - band_begin_ < SmallColumnSet::kCapacity;
+  }
+
+  SmallColumnSet band_;
+  uint32_t band_begin_ = 0;
+  BitSet<DirectSolver::kRowCountMax> distant_columns_;
+};
+
 }  // namespace
 
 void DirectRow::set_geometry(const ConstraintRow& row) {
+  is_factored = false;
   body_indices = row.body_indices;
   jacobians = {{{-row.direction.x, -row.direction.y, -row.arms[0]},
                 {row.direction.x, row.direction.y, row.arms[1]}}};
   for (const int side : {0, 1}) {
     is_dynamic[side] = row.get_share(side) != 0;
     for (const int axis : {0, 1, 2}) {
-      responses[side][axis] = jacobians[side][axis] * row.get_share(side) / kFixedOne;
+      responses[side][axis] = jacobians[side][axis] * row.get_share(side) / kFixedOne *
+                              (int64_t{1} << (kResponseFractionBits - kUnitFractionBits));
     }
   }
 }
@@ -89,8 +155,7 @@ void update_friction_bounds(std::span<DirectRow> rows, size_t index) {
 }
 
 DirectSolver::DirectSolver() {
-  free_indices_.reserve(kRowCountMax);
-  elements_.resize(size_t{32} * kRowCountMax);
+  own_factors_.reserve_rows(kRowCountMax);
 }
 
 void DirectSolver::set_velocity(BodyIndex index, const Twist& velocity) {
@@ -112,10 +177,15 @@ Precise DirectSolver::compute_row_velocity(const DirectRow& row) const {
 void DirectSolver::apply_impulse(const DirectRow& row, Precise impulse) {
   // Far above any velocity that the impulses of one solve, which may cancel, can cause in turn.
   constexpr Precise kVelocityMax = to_precise(int64_t{kFixedOne} << 17);
-  for (const int side : {0, 1}) {
-    for (int axis = 0; axis < 3 && row.is_dynamic[side]; ++axis) {
-      Precise& velocity = velocities_[row.body_indices[side]][axis];
-      velocity += multiply_wide(impulse, row.responses[side][axis]);
+  const int64_t shifted_impulse = impulse * (1 << (64 - kResponseFractionBits));
+  // The responses of a body that is not dynamic are zero.
+#pragma GCC unroll 2
+  for (int side = 0; side < 2; ++side) {
+    PreciseTwist& twist = velocities_[row.body_indices[side]];
+#pragma GCC unroll 3
+    for (int axis = 0; axis < 3; ++axis) {
+      Precise& velocity = twist[axis];
+      velocity += round_high_word(Int128{shifted_impulse} * row.responses[side][axis]);
       if (velocity < -kVelocityMax || velocity > kVelocityMax) [[unlikely]] {
         velocity = velocity < 0 ? -kVelocityMax : kVelocityMax;
       }
@@ -123,8 +193,8 @@ void DirectSolver::apply_impulse(const DirectRow& row, Precise impulse) {
   }
 }
 
-Precise DirectSolver::compute_residual(const DirectRow& row) const {
-  return row.target - multiply_wide(compute_row_velocity(row), row.velocity_weight) -
+[[gnu::flatten]] inline Precise DirectSolver::compute_residual(const DirectRow& row) const {
+  return row.target - weight_velocity(row, compute_row_velocity(row)) -
          multiply_wide(row.impulse, row.compliance);
 }
 
@@ -135,7 +205,7 @@ void DirectSolver::set_impulse(DirectRow& row, Precise impulse) {
   }
 }
 
-Precise DirectSolver::sweep_rows(std::span<DirectRow> rows) {
+[[gnu::flatten]] Precise DirectSolver::sweep_rows(std::span<DirectRow> rows) {
   budget_ -= kRowCost * std::ssize(rows);
   Precise change_max = 0;
   for (size_t index = 0; index < rows.size(); ++index) {
@@ -148,87 +218,96 @@ Precise DirectSolver::sweep_rows(std::span<DirectRow> rows) {
     const Precise residual = compute_residual(row);
     const bool is_settled = std::abs(residual) <= kImpulseTolerance / 16 ||
                             before == (residual < 0 ? row.impulse_min : row.impulse_max);
-    set_impulse(row, is_settled
-                         ? before
-                         : before + multiply_saturating(
-                                        residual, invert_pivot(compute_matrix_entry(row, row) +
-                                                               row.compliance)));
+    set_impulse(row, is_settled ? before
+                                : before + multiply_saturating(
+                                               residual, invert_pivot(compute_diagonal_entry(row) +
+                                                                      row.compliance)));
     change_max = std::max(
         change_max, std::abs(row.impulse - before) - std::abs(before) / kRelativeToleranceInverse);
   }
   return change_max;
 }
 
-void DirectSolver::eliminate_row(std::span<const DirectRow> rows, uint32_t index) {
+template <typename ColumnSet>
+inline int64_t DirectSolver::assemble_row(std::span<const DirectRow> rows, uint32_t index,
+                                          ColumnSet& columns) {
   const DirectRow& row = rows[index];
-  // The bits of the columns within 32 of the diagonal stay in a register.
-  const uint32_t band_begin = index - std::min(index, 32U);
-  uint64_t band_bits = 0;
-  const auto insert_column = [&](uint32_t column) {
-    if (column - band_begin < 64) [[likely]] {
-      band_bits |= uint64_t{1} << (column - band_begin);
-    } else {
-      distant_columns_.insert(column);
-    }
-  };
-  int64_t cost = 0;
-  for (const int side : {0, 1}) {
+  int64_t column_count = 0;
+#pragma GCC unroll 2
+  for (int side = 0; side < 2; ++side) {
     for (uint32_t entry = first_entries_[row.body_indices[side]]; entry != kNoIndex;
          entry = next_entries_[entry]) {
-      const DirectRow& other = rows[entry / 2];
-      const uint32_t other_side = entry % 2;
-      int64_t sum = project_twist(row.jacobians[side], other.responses[other_side]);
-      if (row.is_dynamic[1 - side] &&
-          row.body_indices[1 - side] == other.body_indices[1 - other_side]) {
-        if (side == 1) {
-          continue;
-        }
-        sum += project_twist(row.jacobians[1], other.responses[1 - other_side]);
-      }
-      insert_column(entry / 2);
-      dense_row_[entry / 2] =
-          row.velocity_weight == kUnitOne ? sum : multiply_wide(sum, row.velocity_weight);
-      cost += kElementCost;
+      const uint32_t column = entry / 2;
+      dense_row_[column] +=
+          project_response(row.jacobians[side], rows[column].responses[entry % 2]);
+      column_count += side == 0 || !columns.contains(column) ? 1 : 0;
+      columns.insert(column);
+    }
+  }
+  if (row.velocity_weight != kUnitOne) [[unlikely]] {
+    for (ColumnSet remaining_columns = columns; !remaining_columns.is_empty();) {
+      int64_t& value = dense_row_[remaining_columns.pop_first()];
+      value = weight_velocity(row, value);
     }
   }
   dense_row_[index] += row.compliance;
-  grow_to(elements_, element_count_ + rows.size());
-  Element* const elements = elements_.data();
-  uint32_t element_count = element_count_;
-  FactorRow& factors = factor_rows_[index];
+  return kElementCost * column_count;
+}
+
+template <typename ColumnSet>
+inline int64_t DirectSolver::eliminate_row(uint32_t index, ColumnSet& columns) {
+  Element* const elements = factors_->elements_.data();
+  FactorRow* const factor_rows = factors_->rows_.data();
+  uint32_t element_count = factors_->element_count_;
+  FactorRow& factors = factor_rows[index];
   factors.lower_begin = element_count;
-  while (band_bits != 0 || !distant_columns_.is_empty()) {
-    uint32_t column = band_bits != 0 ? band_begin + std::countr_zero(band_bits) : kRowCountMax;
-    if (!distant_columns_.is_empty() && distant_columns_.get_first() < column) [[unlikely]] {
-      column = distant_columns_.get_first();
-      distant_columns_.erase(column);
-    } else {
-      band_bits &= band_bits - 1;
-    }
-    int64_t value = std::exchange(dense_row_[column], 0);
-    if (column == index) {
-      factors.inverse_pivot = invert_pivot(value);
-      factors.upper_begin = element_count;
-      continue;
-    }
-    if (column < index) {
-      const FactorRow pivot = factor_rows_[column];
-      value = multiply_saturating(value, pivot.inverse_pivot);
-      for (uint32_t position = pivot.upper_begin; position < pivot.upper_end; ++position) {
-        const Element element = elements[position];
-        insert_column(element.column);
-        dense_row_[element.column] -= multiply_saturating(element.value, value);
-      }
-      cost += pivot.upper_end - pivot.upper_begin;
+  int64_t cost = 0;
+  for (uint32_t column = columns.pop_first(); column != index; column = columns.pop_first()) {
+    const FactorRow& pivot = factor_rows[column];
+    const int64_t value =
+        multiply_saturating(std::exchange(dense_row_[column], 0), pivot.inverse_pivot);
+    cost += pivot.upper_end - pivot.upper_begin;
+    for (const Element& element :
+         std::span(elements + pivot.upper_begin, elements + pivot.upper_end)) {
+      columns.insert(element.column);
+      dense_row_[element.column] -= multiply_saturating(element.value, value);
     }
     elements[element_count++] = {value, column};
   }
-  factors.upper_end = element_count_ = element_count;
-  budget_ -= cost;
+  factors.inverse_pivot = invert_pivot(std::exchange(dense_row_[index], 0));
+  factors.upper_begin = element_count;
+  while (!columns.is_empty()) {
+    const uint32_t column = columns.pop_first();
+    elements[element_count++] = {std::exchange(dense_row_[column], 0), column};
+  }
+  factors.upper_end = factors_->element_count_ = element_count;
+  return cost;
 }
 
-void DirectSolver::factor_matrix(std::span<const DirectRow> rows) {
-  for (const uint32_t index : free_indices_) {
+template <typename ColumnSet>
+[[gnu::flatten]] void DirectSolver::factor_rows(std::span<DirectRow> rows, int64_t budget_min) {
+  MatrixFactors& factors = *factors_;
+  factors.element_count_ = 0;
+  grow_to(factors.rows_, rows.size());
+  ColumnSet columns;
+  for (const uint32_t index : factors.free_indices_) {
+    if (budget_ <= budget_min) {
+      budget_ = 0;
+      break;
+    }
+    grow_to(factors.elements_, factors.element_count_ + rows.size());
+    columns.begin_row(index);
+    budget_ -= assemble_row(rows, index, columns);
+    budget_ -= eliminate_row(index, columns);
+    factors.rows_[index].velocity_weight = rows[index].velocity_weight;
+    factors.rows_[index].compliance = rows[index].compliance;
+    rows[index].is_factored = true;
+  }
+}
+
+void DirectSolver::factor_matrix(std::span<DirectRow> rows, int64_t budget_min) {
+  const int64_t previous_budget = budget_;
+  for (const uint32_t index : factors_->free_indices_) {
     for (const uint32_t side : {0, 1}) {
       if (rows[index].is_dynamic[side]) {
         next_entries_[2 * index + side] =
@@ -236,25 +315,21 @@ void DirectSolver::factor_matrix(std::span<const DirectRow> rows) {
       }
     }
   }
-  element_count_ = 0;
-  const int64_t budget_min =
-      std::max<int64_t>(budget_ - kFactorCostPerRowMax * std::ssize(rows), 0);
-  for (const uint32_t index : free_indices_) {
-    if (budget_ <= budget_min) {
-      budget_ = 0;
-      break;
-    }
-    eliminate_row(rows, index);
+  if (rows.size() <= SmallColumnSet::kCapacity) {
+    factor_rows<SmallColumnSet>(rows, budget_min);
+  } else {
+    factor_rows<BandedColumnSet>(rows, budget_min);
   }
-  for (const uint32_t index : free_indices_) {
+  for (const uint32_t index : factors_->free_indices_) {
     for (const BodyIndex body_index : rows[index].body_indices) {
       first_entries_[body_index] = kNoIndex;
     }
   }
-  factored_rows_ = budget_ > 0 ? rows.data() : nullptr;
+  factors_->is_valid_ = budget_ > 0;
+  factors_->cost_ = previous_budget - budget_;
 }
 
-bool DirectSolver::solve_free_rows(std::span<DirectRow> rows) {
+void DirectSolver::update_factors(std::span<DirectRow> rows) {
   std::array<uint16_t, kRowCountMax> buffer;
   size_t free_count = 0;
   for (size_t index = 0; index < rows.size(); ++index) {
@@ -262,37 +337,63 @@ bool DirectSolver::solve_free_rows(std::span<DirectRow> rows) {
     free_count += rows[index].is_free() ? 1 : 0;
   }
   const std::span<const uint16_t> indices = std::span(buffer).first(free_count);
-  if (factored_rows_ != rows.data() || !std::ranges::equal(indices, free_indices_)) {
-    free_indices_.assign(indices.begin(), indices.end());
-    factor_matrix(rows);
+  MatrixFactors& factors = *factors_;
+  const bool has_same_indices =
+      factors.is_valid_ && std::ranges::equal(indices, factors.free_indices_);
+  if (has_same_indices && are_factors_charged_) {
+    return;
   }
+  are_factors_charged_ = true;
+  const int64_t budget_min =
+      std::max<int64_t>(budget_ - kFactorCostPerRowMax * std::ssize(rows), 0);
+  const auto is_unchanged = [&](uint32_t index) {
+    const DirectRow& row = rows[index];
+    return row.is_factored && row.velocity_weight == factors.rows_[index].velocity_weight &&
+           row.compliance == factors.rows_[index].compliance;
+  };
+  if (has_same_indices && budget_ - factors.cost_ > budget_min &&
+      std::ranges::all_of(indices, is_unchanged)) {
+    budget_ -= factors.cost_;
+    return;
+  }
+  factors.free_indices_.assign(indices.begin(), indices.end());
+  factor_matrix(rows, budget_min);
+}
+
+bool DirectSolver::solve_free_rows(std::span<DirectRow> rows) {
+  update_factors(rows);
+  const std::span<const uint16_t> indices = factors_->free_indices_;
+  const Element* const elements = factors_->elements_.data();
+  const FactorRow* const factor_rows = factors_->rows_.data();
   if (budget_ <= 0) {
     return true;
   }
-  budget_ -= kRowCost * std::ssize(indices) + element_count_;
+  budget_ -= kRowCost * std::ssize(indices) + factors_->element_count_;
   std::array<Precise, kRowCountMax> changes;
   const auto substitute = [&](Precise value, uint32_t begin, uint32_t end) {
-    for (const Element& element : std::span(elements_).subspan(begin, end - begin)) {
+    for (const Element& element : std::span(elements + begin, elements + end)) {
       value -= multiply_saturating(changes[element.column], element.value);
     }
     return value;
   };
   for (const uint32_t index : indices) {
-    const FactorRow& factors = factor_rows_[index];
+    const FactorRow& factors = factor_rows[index];
     changes[index] =
         substitute(compute_residual(rows[index]), factors.lower_begin, factors.upper_begin);
   }
   // The greatest fraction of the changes that keeps every impulse within its bounds, rounded up.
   int64_t fraction = kUnitOne;
-  for (size_t position = free_count; position-- > 0;) {
+  for (size_t position = indices.size(); position-- > 0;) {
     const uint32_t index = indices[position];
-    const FactorRow& factors = factor_rows_[index];
+    const FactorRow& factors = factor_rows[index];
     const Precise change = changes[index] = multiply_saturating(
         substitute(changes[index], factors.upper_begin, factors.upper_end), factors.inverse_pivot);
     const DirectRow& row = rows[index];
     const Precise range = (change < 0 ? row.impulse_min : row.impulse_max) - row.impulse;
     if (std::abs(change) > std::abs(range)) {
-      fraction = std::min(fraction, static_cast<int64_t>(Int128{range} * kUnitOne / change) + 1);
+      fraction = std::min(fraction, static_cast<int64_t>(divide_wide(
+                                        Int128{std::abs(range)} * kUnitOne, std::abs(change))) +
+                                        1);
     }
   }
   for (const uint32_t index : indices) {
@@ -302,7 +403,14 @@ bool DirectSolver::solve_free_rows(std::span<DirectRow> rows) {
 }
 
 bool DirectSolver::solve_rows(std::span<DirectRow> rows, int64_t& budget, int sweep_count_max) {
-  factored_rows_ = nullptr;
+  own_factors_.is_valid_ = false;
+  return solve_rows(rows, own_factors_, budget, sweep_count_max);
+}
+
+bool DirectSolver::solve_rows(std::span<DirectRow> rows, MatrixFactors& factors, int64_t& budget,
+                              int sweep_count_max) {
+  factors_ = &factors;
+  are_factors_charged_ = false;
   return resolve_rows(rows, budget, sweep_count_max);
 }
 

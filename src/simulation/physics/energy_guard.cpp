@@ -6,6 +6,7 @@
 #include "simulation/physics/bodies.hpp"
 #include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/joints.hpp"
+#include "simulation/physics/wide_math.hpp"
 #include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
@@ -111,7 +112,7 @@ void store_surplus(State& state, IndexRange bodies, Int128 surplus) {
   for (const BodyIndex index : bodies) {
     mass += state.properties[index].mass;
   }
-  const int64_t specific_surplus = to_stored_surplus(surplus / mass);
+  const int64_t specific_surplus = to_stored_surplus(divide_wide(surplus, mass));
   for (const BodyIndex index : bodies) {
     state.properties[index].energy_surplus = specific_surplus;
   }
@@ -349,7 +350,10 @@ void EnergyGuard::limit_speeds(State& state, const Workspace& workspace, const I
 bool EnergyGuard::check_island(State& state, Workspace& workspace, const Island& island,
                                bool may_overdraw) const {
   const IndexRange bodies = workspace.island_table.get_bodies(island);
-  Balance balance;
+  // Not members of `balance`, whose address escapes, so that the sums stay in registers.
+  Int128 surplus = 0;
+  Int128 body_gain = 0;
+  const bool has_gravity = state.settings.gravity != Vector2{};
   bool has_force = false;
   for (const BodyIndex index : bodies) {
     const auto& [motion, activity] = starts_[index];
@@ -362,11 +366,12 @@ bool EnergyGuard::check_island(State& state, Workspace& workspace, const Island&
     }
     BodyProperties& properties = state.properties[index];
     properties.energy_reserve = std::min(properties.energy_reserve, kUnsettledEnergyReserve);
-    balance.surplus += Int128{properties.mass} * properties.energy_surplus;
-    balance.gain += Int128{properties.mass} *
-                    (compute_speed_square(state.bodies[index].motion) -
-                     compute_speed_square(motion) + compute_lift_energy(state, workspace, index));
+    surplus += Int128{properties.mass} * properties.energy_surplus;
+    body_gain += Int128{properties.mass} *
+                 (compute_speed_square(state.bodies[index].motion) - compute_speed_square(motion) +
+                  (has_gravity ? compute_lift_energy(state, workspace, index) : 0));
   }
+  Balance balance{.surplus = surplus, .gain = body_gain};
   for (const uint32_t joint_index : workspace.island_table.get_joints(island)) {
     const Joint& joint = state.joints[joint_index];
     if (joint.constants.motor_speed != 0 && joint.definition.motor_force_max != 0) {

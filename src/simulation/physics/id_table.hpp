@@ -77,10 +77,13 @@ class IdTable {
 
   void reserve(size_t count) { entries_.reserve(count); }
   void prefetch_header() const { prefetch_bytes(this, offsetof(IdTable, free_indices_)); }
-  /// Prefetches the middle of what find_index() searches.
+  /// Prefetches what find_index() searches, or the middle of a long range.
   void prefetch_entry(Id id) const {
     const std::span<const Entry> candidates = get_candidates(id);
-    prefetch_line(candidates.data() + candidates.size() / 2);
+    constexpr size_t kShortRangeSizeMax = 4 * kCacheLineSize / sizeof(Entry);
+    prefetch_elements(candidates.size() <= kShortRangeSizeMax
+                          ? candidates
+                          : candidates.subspan(candidates.size() / 2, 1));
   }
 
  private:

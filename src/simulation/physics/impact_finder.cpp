@@ -119,8 +119,7 @@ void find_contact_impacts(const State& state, Workspace& workspace,
   for (size_t first = 0; first < contact_indices.size(); first += kLaneCount) {
     ContactBatch<2> batch;
     assign_contacts(batch, contact_indices.subspan(first));
-    load_geometry(batch, BatchSources(state, workspace.graph, batch.contact_indices),
-                  workspace.graph);
+    load_geometry(batch, state, workspace.graph);
     update_separations(batch, workspace.solver_bodies.data());
     int32_t loads[kLaneCount] = {};
     for (uint32_t lane = 0; lane < kLaneCount && lane < batch.contact_count; ++lane) {

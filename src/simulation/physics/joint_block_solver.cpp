@@ -26,8 +26,8 @@ bool can_be_rigid(const State& state, uint32_t joint_index, const JointRows& joi
   return std::ranges::none_of(joint.get_rows(), [&](const SourceRow& row) {
     return row.kind == RowKind::kRigid &&
            (std::abs(row.error) > kBlockErrorMax ||
-            is_tension_excessive(state, joint_index, row.constraint,
-                                 to_precise(row.constraint.impulse) / 2));
+            is_tension_excessive(estimate_curvature(state, state.joints[joint_index]),
+                                 row.constraint, to_precise(row.constraint.impulse) / 2));
   });
 }
 

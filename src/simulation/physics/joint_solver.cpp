@@ -115,10 +115,22 @@ HWY_INLINE Wrench compute_wrench(const JointRow& row, IntVector impulse) {
           round_shift<kFixedFractionBits>(impulse * row.weighted_arm_b)};
 }
 
+/// Omits the two limit rows if no lane has a limit or an impulse in them, as for most motors.
+HWY_INLINE uint32_t count_active_rows(const JointBatch& batch) {
+  if (!batch.layout.has_motor_or_limits) {
+    return batch.row_count;
+  }
+  const uint32_t lower_index = batch.row_count - 2;
+  const IntVector bits =
+      batch.limit_impulse_max | batch.impulses[lower_index] | batch.impulses[lower_index + 1];
+  return get_lane_bits(select(is_equal(bits, 0), 0, 1) > 0) == 0 ? lower_index : batch.row_count;
+}
+
 /// Returns the wrench of the accumulated impulses.
 HWY_INLINE Wrench sum_wrenches(const JointBatch& batch) {
   Wrench sum{{0, 0}, 0, 0};
-  for (uint32_t index = 0; index < batch.row_count; ++index) {
+  const uint32_t row_count = count_active_rows(batch);
+  for (uint32_t index = 0; index < row_count; ++index) {
     const Wrench wrench = compute_wrench(batch.rows[index], batch.impulses[index]);
     sum = {sum.linear + wrench.linear, sum.spin_a + wrench.spin_a, sum.spin_b + wrench.spin_b};
   }
@@ -284,7 +296,8 @@ void solve_joint_batches(Workspace& workspace, SolverPass pass) {
     const auto rows_b = locate_rows(bodies, &SolverBody::velocity, batch.indices_b);
     RowVectors a = load_rows(rows_a);
     RowVectors b = load_rows(rows_b);
-    for (uint32_t index = 0; index < batch.row_count; ++index) {
+    const uint32_t row_count = count_active_rows(batch);
+    for (uint32_t index = 0; index < row_count; ++index) {
       const JointRow& row = batch.rows[index];
       const IntVector velocity = round_shift_clamped<kFixedFractionBits>(
           (b.x - a.x) * row.direction.x + (b.y - a.y) * row.direction.y + b.z * row.arm_b -
@@ -299,7 +312,7 @@ void solve_joint_batches(Workspace& workspace, SolverPass pass) {
   }
 }
 
-void export_joint_lane(Workspace& workspace, uint32_t joint_index, JointRows& joint) {
+uint32_t export_joint_lane(Workspace& workspace, uint32_t joint_index, std::span<SourceRow> rows) {
   const JointBatch& batch = get_batches(workspace)[workspace.joint_lanes[joint_index] / kLaneCount];
   const uint32_t lane = workspace.joint_lanes[joint_index] % kLaneCount;
   // get_lane() would first copy the whole vector.
@@ -310,10 +323,9 @@ void export_joint_lane(Workspace& workspace, uint32_t joint_index, JointRows& jo
                 sizeof(value));
     return value;
   };
-  joint.count = batch.row_count;
   for (uint32_t index = 0; index < batch.row_count; ++index) {
     const JointRow& row = batch.rows[index];
-    SourceRow& source = joint.rows[index] = {
+    SourceRow& source = rows[index] = {
         .constraint = {.body_indices = {batch.indices_a[lane], batch.indices_b[lane]},
                        .share_a = read(batch.share_a),
                        .direction = {read(row.direction.x), read(row.direction.y)},
@@ -348,6 +360,7 @@ void export_joint_lane(Workspace& workspace, uint32_t joint_index, JointRows& jo
       }
     }
   }
+  return batch.row_count;
 }
 
 JointErrors measure_joint_lane(Workspace& workspace, uint32_t joint_index) {
@@ -444,8 +457,13 @@ void solve_joints(Workspace& workspace, SolverPass pass) {
   TICKARENA_DISPATCH(workspace.joint_target, solve_joint_batches)(workspace, pass);
 }
 
+uint32_t export_joint_rows(Workspace& workspace, uint32_t joint_index, std::span<SourceRow> rows) {
+  return TICKARENA_DISPATCH(workspace.joint_target, export_joint_lane)(workspace, joint_index,
+                                                                       rows);
+}
+
 void export_joint_rows(Workspace& workspace, uint32_t joint_index, JointRows& rows) {
-  TICKARENA_DISPATCH(workspace.joint_target, export_joint_lane)(workspace, joint_index, rows);
+  rows.count = export_joint_rows(workspace, joint_index, rows.rows);
 }
 
 JointRows export_joint_rows(Workspace& workspace, uint32_t joint_index) {

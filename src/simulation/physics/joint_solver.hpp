@@ -41,6 +41,8 @@ struct JointRows {
 [[nodiscard]] JointRows export_joint_rows(Workspace& workspace, uint32_t joint_index);
 /// The same without initializing the unused elements of `rows`, which a loop can reuse.
 void export_joint_rows(Workspace& workspace, uint32_t joint_index, JointRows& rows);
+/// The same into the first elements of `rows`. Returns their count.
+uint32_t export_joint_rows(Workspace& workspace, uint32_t joint_index, std::span<SourceRow> rows);
 /// Replaces the accumulated impulse of one of those rows, without changing a velocity.
 void set_joint_impulse(Workspace& workspace, uint32_t joint_index, uint32_t row_index,
                        Fixed impulse);

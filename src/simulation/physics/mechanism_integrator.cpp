@@ -6,6 +6,7 @@
 #include "simulation/physics/bodies.hpp"
 #include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/joint_solver.hpp"
+#include "simulation/physics/wide_math.hpp"
 
 namespace tickarena::physics {
 namespace {
@@ -53,7 +54,7 @@ int64_t divide_by_power_of_two(int64_t value, int exponent) {
 }
 
 Precise scale_precise(Precise value, int32_t factor) {
-  return static_cast<Precise>((Int128{value} * factor) >> kUnitFractionBits);
+  return shift_wide<kUnitFractionBits>(Int128{value} * factor);
 }
 
 /// Returns the impulse by which a spring of `softness` opposes `extension`.
@@ -99,28 +100,6 @@ Fixed compute_gap(const Workspace& workspace, const MechanismRow& row, int32_t r
       constraint.project_twists(get_kinematic_velocity(0), get_kinematic_velocity(1)) *
           remaining_time / kSubstepTime;
   return narrow(row.source.error + travel / kSubstepsPerSecond);
-}
-
-/// Returns a bound, in 1/m, on the stiffness across a joint per unit of its tension.
-int64_t estimate_curvature(const State& state, const Joint& joint) {
-  const JointDefinition& definition = joint.definition;
-  int64_t curvature = 0;
-  if (has_rest_length(definition.type)) {
-    curvature = int64_t{kFixedOne} * kFixedOne / std::max(definition.length, kHalfExtentMin);
-  }
-  for (const int side : {0, 1}) {
-    const Vector2 anchor = side == 0 ? definition.anchor_a : definition.anchor_b;
-    const int64_t inverse_radius =
-        state.bodies[joint.body_indices[side]].extent.inverse_gyration_radius;
-    const int64_t share = side == 0 ? joint.constants.share_a : kUnitOne - joint.constants.share_a;
-    // With a longer lever, the other body moves instead.
-    constexpr int64_t kLeverMax = int64_t{3} * kFixedOne;
-    const int64_t lever = std::min(
-        (std::abs(anchor.x) + std::abs(anchor.y)) * inverse_radius >> kInverseRadiusFractionBits,
-        kLeverMax);
-    curvature += (lever * inverse_radius >> kInverseRadiusFractionBits) * share / kUnitOne;
-  }
-  return curvature;
 }
 
 /// Returns the square of the distance between two rows of one joint, in Q23.40.
@@ -175,6 +154,10 @@ class MechanismIntegrator {
   }
 
  private:
+  [[nodiscard]] const SourceRow& get_next_row(const MechanismRow& row) const {
+    return view_.next_rows[&row - view_.rows.data()];
+  }
+
   [[nodiscard]] bool can_halve() const { return halving_count_ < kHalvingCountMax; }
 
   /// Returns the time from the end of the interval to that of the substep.
@@ -196,7 +179,7 @@ class MechanismIntegrator {
   /// Short intervals need few sweeps, because each one starts from the impulses of the last.
   [[nodiscard]] bool solve_equations() {
     return solver_.solve_rows(
-        view_.equations, budget_,
+        view_.equations, view_.factors, budget_,
         std::max(DirectSolver::kSweepCountMax >> halving_count_, kSweepCountMin));
   }
 
@@ -251,21 +234,20 @@ class MechanismIntegrator {
     rebuild_joint_rows(state_, workspace_, joint_index, rebuilt_batches);
   }
 
-  /// Sets MechanismRow::next from the present transforms; see rebuild_joint().
+  /// Sets MechanismView::next_rows from the present transforms; see rebuild_joint().
   void reload_joint_rows(int32_t remaining_time) {
     JointBatchSet rebuilt_batches;
-    JointRows joint;
-    for (auto row = view_.rows.begin(); row != view_.rows.end();) {
-      if (row->is_contact()) {
-        ++row;
+    for (size_t index = 0; index < view_.rows.size();) {
+      const MechanismRow& row = view_.rows[index];
+      if (row.is_contact()) {
+        ++index;
         continue;
       }
-      rebuild_joint(row->constraint_index, remaining_time, rebuilt_batches);
-      export_joint_rows(workspace_, row->constraint_index, joint);
-      for (const SourceRow& source : joint.get_rows()) {
-        (row++)->next = source;
-        budget_ -= kGeometryCost;
-      }
+      rebuild_joint(row.constraint_index, remaining_time, rebuilt_batches);
+      const uint32_t row_count =
+          export_joint_rows(workspace_, row.constraint_index, view_.next_rows.subspan(index));
+      index += row_count;
+      budget_ -= kGeometryCost * row_count;
     }
   }
 
@@ -277,7 +259,7 @@ class MechanismIntegrator {
     reload_joint_rows(kSubstepTime);
     for (size_t index = 0; index < view_.rows.size(); ++index) {
       if (MechanismRow& row = view_.rows[index]; !row.is_contact()) {
-        row.source = row.next;
+        row.source = view_.next_rows[index];
         view_.equations[index].set_geometry(row.source.constraint);
       }
     }
@@ -427,7 +409,7 @@ class MechanismIntegrator {
       if (row.source.kind != RowKind::kRigid && row.source.kind != RowKind::kSpring) {
         continue;
       }
-      if (is_tension_excessive(state_, row.constraint_index, row.source.constraint,
+      if (is_tension_excessive(row.joint_curvature, row.source.constraint,
                                std::abs(view_.equations[index].impulse) >> halving_count_)) {
         return true;
       }
@@ -436,9 +418,9 @@ class MechanismIntegrator {
   }
 
   [[nodiscard]] bool has_excess_turn() const {
-    return std::ranges::any_of(view_.rows, [](const MechanismRow& row) {
+    return std::ranges::any_of(view_.rows, [&](const MechanismRow& row) {
       return row.source.kind == RowKind::kRigid &&
-             measure_row_change(row.source.constraint, row.next.constraint) >
+             measure_row_change(row.source.constraint, get_next_row(row).constraint) >
                  int64_t{kRowChangeMax} * kRowChangeMax;
     });
   }
@@ -467,7 +449,7 @@ class MechanismIntegrator {
   [[nodiscard]] bool has_excess_error_change(Fixed change_max) const {
     return std::ranges::any_of(view_.rows, [&](const MechanismRow& row) {
       return row.source.kind == RowKind::kRigid &&
-             std::abs(row.next.error - row.start_error) > change_max;
+             std::abs(get_next_row(row).error - row.start_error) > change_max;
     });
   }
 
@@ -487,7 +469,7 @@ class MechanismIntegrator {
         continue;
       }
       const int64_t excess_speed =
-          (compute_error_speed(row.next.error, row.next) -
+          (compute_error_speed(view_.next_rows[index].error, view_.next_rows[index]) -
            compute_error_speed(row.start_error, row.source)) *
               (1 << halving_count_) +
           compute_correction_speed(row) +
@@ -589,7 +571,7 @@ class MechanismIntegrator {
       if (row.is_contact()) {
         turn_contact_row(time_ + (kSubstepTime >> halving_count_), row, equation);
       } else {
-        row.source = row.next;
+        row.source = view_.next_rows[index];
         const Precise impulse = equation.impulse / 2;
         solver_.apply_impulse(equation, -impulse);
         equation.set_geometry(row.source.constraint);
@@ -645,11 +627,30 @@ void set_displacement(State& state, Workspace& workspace, BodyIndex index,
   }
 }
 
-bool is_tension_excessive(const State& state, uint32_t joint_index, const ConstraintRow& row,
-                          Precise impulse) {
+int64_t estimate_curvature(const State& state, const Joint& joint) {
+  const JointDefinition& definition = joint.definition;
+  int64_t curvature = 0;
+  if (has_rest_length(definition.type)) {
+    curvature = int64_t{kFixedOne} * kFixedOne / std::max(definition.length, kHalfExtentMin);
+  }
+  for (const int side : {0, 1}) {
+    const Vector2 anchor = side == 0 ? definition.anchor_a : definition.anchor_b;
+    const int64_t inverse_radius =
+        state.bodies[joint.body_indices[side]].extent.inverse_gyration_radius;
+    const int64_t share = side == 0 ? joint.constants.share_a : kUnitOne - joint.constants.share_a;
+    // With a longer lever, the other body moves instead.
+    constexpr int64_t kLeverMax = int64_t{3} * kFixedOne;
+    const int64_t lever = std::min(
+        (std::abs(anchor.x) + std::abs(anchor.y)) * inverse_radius >> kInverseRadiusFractionBits,
+        kLeverMax);
+    curvature += (lever * inverse_radius >> kInverseRadiusFractionBits) * share / kUnitOne;
+  }
+  return curvature;
+}
+
+bool is_tension_excessive(int64_t curvature, const ConstraintRow& row, Precise impulse) {
   const Int128 product = Int128{std::abs(impulse)} *
-                         (std::abs(row.direction.x) + std::abs(row.direction.y)) *
-                         estimate_curvature(state, state.joints[joint_index]);
+                         (std::abs(row.direction.x) + std::abs(row.direction.y)) * curvature;
   return product >> (kPreciseShift + 2 * kFixedFractionBits) >
          Int128{kPhaseSquareMax} * kSubstepsPerSecond;
 }

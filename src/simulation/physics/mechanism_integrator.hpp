@@ -35,6 +35,8 @@ struct MechanismRow {
   int32_t compliance = 0;
   /// See MechanismSelector::Constraint.
   bool keeps_soft_overlap = false;
+  /// estimate_curvature() of the joint.
+  int64_t joint_curvature = 0;
   /// The error or gap at the start of the interval.
   Fixed start_error = 0;
   /// The velocity that cancels the curvature of a joint's path.
@@ -47,8 +49,6 @@ struct MechanismRow {
   int64_t travel_offset = 0;
   /// The impulse of the last interval, per substep duration.
   Precise impulse = 0;
-  /// A joint's row at the end of the interval.
-  SourceRow next;
 };
 
 struct MechanismBody {
@@ -71,16 +71,22 @@ struct MechanismView {
   std::span<MechanismBody> bodies;
   std::span<MechanismRow> rows;
   std::span<DirectRow> equations;
+  /// Scratch memory, also parallel: the joints' rows at the end of the interval.
+  std::span<SourceRow> next_rows;
+  MatrixFactors& factors;
 };
 
 /// Sets SolverBody::displacement, and the pose of a body with joints.
 void set_displacement(State& state, Workspace& workspace, BodyIndex index,
                       const Twist& displacement);
 
-/// Returns true if `impulse` per substep on a `row` of the joint could make one of its bodies
-/// vibrate faster than a substep can follow accurately.
-[[nodiscard]] bool is_tension_excessive(const State& state, uint32_t joint_index,
-                                        const ConstraintRow& row, Precise impulse);
+/// Returns a bound, in 1/m, on the stiffness across a joint per unit of its tension.
+[[nodiscard]] int64_t estimate_curvature(const State& state, const Joint& joint);
+
+/// Returns true if `impulse` per substep on a `row` of a joint with that `curvature` could make one
+/// of its bodies vibrate faster than a substep can follow accurately.
+[[nodiscard]] bool is_tension_excessive(int64_t curvature, const ConstraintRow& row,
+                                        Precise impulse);
 
 enum class IntegrationResult : uint8_t {
   kExact,

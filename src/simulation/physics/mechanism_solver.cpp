@@ -1,6 +1,7 @@
 #include "simulation/physics/mechanism_solver.hpp"
 
 #include <cstdlib>
+#include <utility>
 
 #include "simulation/physics/energy_reserve.hpp"
 #include "simulation/physics/joint_solver.hpp"
@@ -32,6 +33,10 @@ constexpr int32_t kLoopComplianceMax = kUnitOne >> 9;
 /// Bound on the compliance times the impulse of a joint in a loop. With a sixth of it, rounding
 /// makes redundant joints pull against each other.
 constexpr Fixed kLoopYieldSpeedMax = to_fixed(0.002);
+
+/// Enough for the bodies that leave a pile now and then, so that those steps do not allocate.
+constexpr size_t kInitialFactorsCount = 16;
+constexpr size_t kInitialFactorRowCount = 32;
 
 constexpr int kContactImpulseShift = kFixedFractionBits - kImpulseFractionBits;
 
@@ -232,6 +237,10 @@ MechanismSolver::MechanismSolver() {
   constraints_.reserve(DirectSolver::kRowCountMax);
   rows_.reserve(DirectSolver::kRowCountMax);
   equations_.reserve(DirectSolver::kRowCountMax);
+  factors_.resize(kInitialFactorsCount);
+  for (MatrixFactors& factors : factors_) {
+    factors.reserve_rows(kInitialFactorRowCount);
+  }
 }
 
 DirectRow& MechanismSolver::add_row(const MechanismRow& row) {
@@ -248,12 +257,17 @@ void MechanismSolver::add_joint_rows(const State& state, Workspace& workspace, u
                                      bool is_in_loop) {
   const int32_t rigid_compliance =
       is_in_loop ? compute_loop_compliance(state, state.joints[joint_index]) : kBranchCompliance;
+  const int64_t curvature = estimate_curvature(state, state.joints[joint_index]);
   uint16_t row_index = 0;
   for (const JointRows joint = export_joint_rows(workspace, joint_index);
        const SourceRow& source : joint.get_rows()) {
     const bool is_rigid =
         source.kind == RowKind::kRigid || (source.kind == RowKind::kLimit && !is_in_loop);
-    add_row({source, joint_index, row_index++, is_rigid ? rigid_compliance : kJointCompliance});
+    add_row({.source = source,
+             .constraint_index = joint_index,
+             .row_index = row_index++,
+             .compliance = is_rigid ? rigid_compliance : kJointCompliance,
+             .joint_curvature = curvature});
   }
 }
 
@@ -291,7 +305,9 @@ void MechanismSolver::add_mechanism(const State& state, Workspace& workspace, ui
   mechanisms_.push_back({.root = root,
                          .first_row = static_cast<uint32_t>(rows_.size()),
                          .first_member = static_cast<uint32_t>(members_.size()),
-                         .member_count = island.bodies.count});
+                         .member_count = island.bodies.count,
+                         .factors_index = factors_count_++});
+  grow_to(factors_, factors_count_);
   Mechanism& mechanism = mechanisms_.back();
   for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
     members_.push_back({.index = index});
@@ -305,6 +321,7 @@ void MechanismSolver::add_mechanism(const State& state, Workspace& workspace, ui
       add_joint_rows(state, workspace, constraint.index, constraint.is_in_loop);
     }
   }
+  grow_to(next_rows_, mechanism.row_count);
   mechanism.budget = has_uncorrected_body(state, workspace.island_table.get_bodies(island))
                          ? kUncorrectedIslandBudget - island.work.mechanism
                          : compute_budget(island, mechanism.row_count);
@@ -314,9 +331,28 @@ void MechanismSolver::add_mechanism(const State& state, Workspace& workspace, ui
       });
 }
 
+void MechanismSolver::limit_retained_factors() {
+  constexpr size_t kRetainedBytesMax = size_t{16} << 20;
+  constexpr uint32_t kCheckPeriod = 32;
+  if (++unchecked_step_count_ < kCheckPeriod) {
+    return;
+  }
+  unchecked_step_count_ = 0;
+  size_t byte_count = 0;
+  for (const MatrixFactors& factors : factors_) {
+    byte_count += factors.get_memory_bytes();
+  }
+  if (byte_count > kRetainedBytesMax) {
+    factors_.resize(kInitialFactorsCount);
+  }
+}
+
 void MechanismSolver::prepare_mechanisms(const State& state, Workspace& workspace) {
   abandoned_bodies_.clear();
   mechanisms_.clear();
+  if (std::exchange(factors_count_, 0) != 0) {
+    limit_retained_factors();
+  }
   members_.clear();
   rows_.clear();
   equations_.clear();
@@ -343,7 +379,8 @@ void MechanismSolver::replace_mechanisms(const State& state, Workspace& workspac
 MechanismView MechanismSolver::get_view(const Mechanism& mechanism) {
   return {std::span(members_).subspan(mechanism.first_member, mechanism.member_count),
           std::span(rows_).subspan(mechanism.first_row, mechanism.row_count),
-          std::span(equations_).subspan(mechanism.first_row, mechanism.row_count)};
+          std::span(equations_).subspan(mechanism.first_row, mechanism.row_count),
+          std::span(next_rows_).first(mechanism.row_count), factors_[mechanism.factors_index]};
 }
 
 void MechanismSolver::begin_substep(const State& state, Workspace& workspace) {

@@ -46,6 +46,7 @@ class MechanismSolver {
     uint32_t row_count = 0;
     uint32_t first_member = 0;
     uint32_t member_count = 0;
+    uint32_t factors_index = 0;
     /// It has jammed or exceeded its budget, so the kernels' results stand for the rest of the
     /// step.
     bool is_abandoned = false;
@@ -64,6 +65,8 @@ class MechanismSolver {
   void add_contact_rows(const State& state, Workspace& workspace, uint16_t contact_index,
                         bool keeps_soft_overlap);
   void add_mechanism(const State& state, Workspace& workspace, uint16_t root);
+  /// Releases `factors_` if the capacities that earlier steps have left add up to too much.
+  void limit_retained_factors();
   [[nodiscard]] MechanismView get_view(const Mechanism& mechanism);
 
   std::vector<Mechanism> mechanisms_;
@@ -74,6 +77,13 @@ class MechanismSolver {
   std::vector<MechanismBody> members_;
   std::vector<MechanismRow> rows_;
   std::vector<DirectRow> equations_;
+  /// Shared by all mechanisms.
+  std::vector<SourceRow> next_rows_ = std::vector<SourceRow>(DirectSolver::kRowCountMax);
+  /// Each mechanism's motion usually has the matrix of its preceding velocities. The elements from
+  /// `factors_count_` on are kept for their capacity.
+  std::vector<MatrixFactors> factors_;
+  uint32_t factors_count_ = 0;
+  uint32_t unchecked_step_count_ = 0;
 };
 
 }  // namespace tickarena::physics

@@ -76,7 +76,7 @@ void mark_struck_islands(const State& state, Workspace& workspace) {
   IslandTable& table = workspace.island_table;
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
   const std::span<const Manifold> manifolds = workspace.graph.get_manifolds();
-  BodySet roots;
+  BodySet& roots = workspace.scratch_bodies;
   for (const std::vector<uint32_t>& contact_indices : workspace.closing_contacts) {
     for (const uint32_t index : contact_indices) {
       const Fixed speed = compute_approach_speed(state, contacts[index], manifolds[index]);
@@ -95,6 +95,7 @@ void mark_struck_islands(const State& state, Workspace& workspace) {
     }
     island.is_struck = resting_count >= kRestingContactCountMin;
   });
+  roots.clear();
 }
 
 /// Returns the method of an island on a damped floor that has no difficult joint and touches no

@@ -337,9 +337,9 @@ void MotionClamp::resolve_entry(State& state, Workspace& workspace, BodyIndex in
   }
 }
 
-std::optional<CenterEntry> MotionClamp::find_entry(const State& state, const Workspace& workspace,
-                                                   BodyIndex index,
-                                                   BodyIndex obstacle_index) const {
+[[gnu::always_inline]] inline std::optional<CenterEntry> MotionClamp::find_entry(
+    const State& state, const Workspace& workspace, BodyIndex index,
+    BodyIndex obstacle_index) const {
   const Fixed travel = margins_[index].travel + margins_[obstacle_index].travel;
   if (is_center_clear(state.bodies[obstacle_index], state.bodies[index].transform.position,
                       travel + kCenterClearance) ||
@@ -385,7 +385,7 @@ bool MotionClamp::clamp_motions(State& state, Workspace& workspace) {
   queue_end_ = 0;
   has_woken_bodies_ = false;
   const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
-  BodySet protruding_bodies;
+  BodySet& protruding_bodies = workspace.scratch_bodies;
   measure_motions(state, workspace.start_poses, margins_, protruding_bodies);
   protruding_bodies.for_each([&](BodyIndex index) {
     // Two slower bodies whose boxes are apart cannot reach each other's centers.
@@ -393,6 +393,7 @@ bool MotionClamp::clamp_motions(State& state, Workspace& workspace) {
       extend_box(state, index, workspace.start_poses[index]);
     }
   });
+  protruding_bodies.clear();
   state.unpaired_bodies.for_each([&](BodyIndex index) { enqueue_body(index); });
   for (const PairList& list : state.pair_lists) {
     for (const Pair& pair : list.pairs) {

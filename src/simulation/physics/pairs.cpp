@@ -24,7 +24,7 @@ bool has_room_for_pair(const State& state, const BodyProperties& a, const BodyPr
 
 void find_body_pairs(State& state, Workspace& workspace, BodyIndex index,
                      BodySet& deferred_bodies) {
-  std::span<uint16_t> neighbors = workspace.query_results;
+  std::span<uint16_t> neighbors = workspace.neighbors;
   neighbors =
       neighbors.first(state.tree.query(state.bounds[index].box, BoxTree::Filter::kAll, neighbors));
   // Removes the body itself without a branch, which would be mispredicted once per query.

@@ -1,5 +1,6 @@
 #include "simulation/physics/seam_filter.hpp"
 
+#include <array>
 #include <cstdlib>
 
 namespace tickarena::physics {
@@ -99,7 +100,9 @@ void SeamFilter::select_candidates(const State& state, const IslandTable& island
     const ContactGraph::Contact contact = graph.get_contacts()[candidate.contact_index];
     const int64_t speed_a = sum_speeds(state.bodies[contact.index_a]);
     const int64_t speed_b = sum_speeds(state.bodies[contact.index_b]);
-    const BodyIndex moving_index = speed_a > speed_b ? contact.index_a : contact.index_b;
+    // A conditional expression compiles to a branch, which would be mispredicted.
+    const BodyIndex moving_index =
+        std::array{contact.index_b, contact.index_a}[speed_a > speed_b ? 1 : 0];
     // A body that is not dynamic has no colors.
     const uint32_t colors = graph.get_used_colors(moving_index);
     const Fixed surface_speed_min =

@@ -15,9 +15,11 @@ namespace tickarena::physics::HWY_NAMESPACE {
 /// Locates `member` of `records[indices[lane]]` for load_rows() and store_rows().
 template <typename Row, typename Index>
 struct RowLocator {
-  HWY_INLINE Row* operator()(uint32_t lane) const {
+  HWY_INLINE Row* operator()(uint32_t lane) const { return locate_byte(stride * indices[lane]); }
+
+  [[nodiscard]] HWY_INLINE Row* locate_byte(size_t byte_offset) const {
     using Byte = std::conditional_t<std::is_const_v<Row>, const char, char>;
-    return reinterpret_cast<Row*>(reinterpret_cast<Byte*>(first_row) + stride * indices[lane]);
+    return reinterpret_cast<Row*>(reinterpret_cast<Byte*>(first_row) + byte_offset);
   }
 
   Row* first_row;

@@ -65,6 +65,7 @@ template <int kBitCount> HWY_INLINE IntVector round_shift_clamped(WideVector a, 
 HWY_INLINE IntVector multiply_narrow(IntVector a, IntVector b) { return narrow(a * b); }
 HWY_INLINE void store_lanes(IntVector a, int32_t* lanes) { *lanes = a.raw; }
 HWY_INLINE IntVector load_lanes(const int32_t* lanes) { return *lanes; }
+HWY_INLINE int32_t get_lane_max(IntVector a) { return a.raw; }
 // clang-format on
 
 template <typename Locator>
@@ -130,6 +131,7 @@ HWY_INLINE WideVector operator-(WideVector a, WideVector b) { return {hn::Sub(a.
 HWY_INLINE IntVector multiply_narrow(IntVector a, IntVector b) { return hn::Mul(a.raw, b.raw); }
 HWY_INLINE void store_lanes(IntVector a, int32_t* lanes) { hn::StoreU(a.raw, Tag32(), lanes); }
 HWY_INLINE IntVector load_lanes(const int32_t* lanes) { return hn::LoadU(Tag32(), lanes); }
+HWY_INLINE int32_t get_lane_max(IntVector a) { return hn::GetLane(hn::MaxOfLanes(Tag32(), a.raw)); }
 // clang-format on
 
 HWY_INLINE uint32_t get_lane_bits(Mask mask) {

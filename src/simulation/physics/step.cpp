@@ -21,9 +21,18 @@ namespace {
 constexpr uint32_t kSleepPeriod = 4;
 
 void list_awake_bodies(State& state) {
-  grow_to(state.moved_bodies, state.awake_bodies.count() + kLaneCountMax);
+  // Counting first would repeat the mispredictions of the loop over the words.
   BodyIndex* end = state.moved_bodies.data();
-  state.awake_bodies.for_each([&](BodyIndex index) { *end++ = index; });
+  const BodyIndex* storage_end = end + state.moved_bodies.size();
+  state.awake_bodies.for_each([&](BodyIndex index) {
+    if (storage_end - end <= kLaneCountMax) [[unlikely]] {
+      const auto count = static_cast<size_t>(end - state.moved_bodies.data());
+      grow_to(state.moved_bodies, count + kLaneCountMax + 1);
+      end = &state.moved_bodies[count];
+      storage_end = state.moved_bodies.data() + state.moved_bodies.size();
+    }
+    *end++ = index;
+  });
   state.moved_body_count = static_cast<uint32_t>(end - state.moved_bodies.data());
   std::fill_n(end, kLaneCountMax, end[-1]);
 }
@@ -31,7 +40,7 @@ void list_awake_bodies(State& state) {
 /// A contact wakes an island within the same step, and that island's contacts may wake others.
 void build_contact_graph(State& state, Workspace& workspace) {
   ContactGraph& graph = workspace.graph;
-  BodySet deferred_bodies;
+  BodySet& deferred_bodies = workspace.scratch_bodies;
   PairCursors cursors{};
   uint32_t round_count = 0;
   do {
@@ -42,7 +51,8 @@ void build_contact_graph(State& state, Workspace& workspace) {
   if (round_count > 1) {
     list_awake_bodies(state);
   }
-  state.unpaired_bodies = deferred_bodies;
+  deferred_bodies.for_each([&](BodyIndex index) { state.unpaired_bodies.insert(index); });
+  deferred_bodies.clear();
   state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
   workspace.motion_clamp.record_overlaps(state, graph);
   workspace.initial_contact_count = state.contact_count;

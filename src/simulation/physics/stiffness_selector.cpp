@@ -72,7 +72,8 @@ inline StiffnessSelector::Stiffness StiffnessSelector::select_island_stiffness(
   const int64_t factor_max = is_damped_floor(state)
                                  ? std::min<int64_t>(2 * count, kStiffnessFactorMax)
                                  : kStiffnessFactorMax;
-  const int64_t factor_sum = std::clamp(kStiffnessBudget, count, factor_max * count);
+  const int64_t budget = is_damped_floor(state) ? kDampedStiffnessBudget : kStiffnessBudget;
+  const int64_t factor_sum = std::clamp(budget, count, factor_max * count);
   return {.compliance = narrow(kUnitOne * count / factor_sum),
           .iteration_count = narrow((factor_sum + count - 1) / count)};
 }
@@ -97,7 +98,7 @@ std::span<const uint16_t> StiffnessSelector::select_factors(const State& state,
                                                             const Workspace& workspace,
                                                             uint32_t first_contact_index) {
   const auto contact_count = static_cast<uint32_t>(workspace.graph.get_contacts().size());
-  grow_to(contacts_, contact_count);
+  grow_to(contacts_, contact_count + 1);
   const IslandTable& table = workspace.island_table;
   if (first_contact_index == 0) {
     const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();

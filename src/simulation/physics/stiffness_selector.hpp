@@ -14,6 +14,8 @@ struct Workspace;
 inline constexpr int32_t kStiffnessFactorMax = 16;
 /// The sum of the stiffness factors of an island's contacts, unless there are more of those.
 inline constexpr int64_t kStiffnessBudget = 32'768;
+/// The same on a damped floor, where a heap carries no weight.
+inline constexpr int64_t kDampedStiffnessBudget = kStiffnessBudget / 2;
 
 /// Removes the bodies that exceed 1 m/s from State::soft_bodies.
 void update_soft_bodies(State& state);
@@ -27,6 +29,14 @@ void limit_jam_impulses(State& state, const Workspace& workspace);
 /// island gets softer gradually, because a sudden rise of the stiffness would throw a load upward.
 class StiffnessSelector {
  public:
+  /// The kernels load it as the first half of a row.
+  struct Stiffness {
+    /// The Q1.30 inverse of the contact's factor, or zero for a contact that neither yields nor
+    /// removes its overlap.
+    int32_t compliance = kUnitOne;
+    int32_t iteration_count = 1;
+  };
+
   /// Selects the factors of the contacts from `first_contact_index` on. Returns their indices by
   /// descending iteration count, which are valid until the next call. Follows select_methods().
   std::span<const uint16_t> select_factors(const State& state, const Workspace& workspace,
@@ -34,20 +44,13 @@ class StiffnessSelector {
   /// Selects the factor of a contact again, after its island has changed.
   void update_factor(const State& state, const Workspace& workspace, uint32_t contact_index);
 
-  /// Returns the Q1.30 inverse of the contact's factor, or zero for a contact that neither yields
-  /// nor removes its overlap.
-  [[nodiscard]] int32_t get_compliance(uint32_t contact_index) const {
-    return contacts_[contact_index].compliance;
-  }
+  /// Returns the array by contact index.
+  [[nodiscard]] const Stiffness* get_stiffnesses() const { return contacts_.data(); }
+
+ private:
   [[nodiscard]] int32_t get_iteration_count(uint32_t contact_index) const {
     return contacts_[contact_index].iteration_count;
   }
-
- private:
-  struct Stiffness {
-    int32_t compliance = kUnitOne;
-    int32_t iteration_count = 1;
-  };
 
   static Stiffness select_island_stiffness(const State& state, const Island& island);
   /// Returns the stiffness of a contact whose island has `stiffness`.
@@ -55,7 +58,7 @@ class StiffnessSelector {
                                             const Island& island, Stiffness stiffness);
   std::span<const uint16_t> sort_contacts(uint32_t first_contact_index, uint32_t contact_count);
 
-  /// By contact index.
+  /// By contact index, and padded by one element.
   std::vector<Stiffness> contacts_;
   std::vector<uint16_t> order_storage_;
 };

@@ -19,7 +19,9 @@ Workspace& get_thread_workspace() {
 }
 
 std::span<const uint16_t> query_bodies(const State& state, const Box& box) {
-  const std::span<uint16_t> results = get_thread_workspace().query_results;
+  // Not in the Workspace, whose megabytes a thread that only loads or reads engines does not need.
+  thread_local std::vector<uint16_t> storage(kBodyCountMax);
+  const std::span<uint16_t> results = storage;
   const auto indices = results.first(state.tree.query(box, BoxTree::Filter::kAll, results));
   for (const BodyIndex index : indices) {
     verify_resting_body(state, index);

@@ -106,8 +106,9 @@ struct Workspace {
 
   /// For find_pairs().
   std::vector<uint16_t> sorted_bodies = std::vector<uint16_t>(kBodyCountMax);
-  /// The results of a BoxTree query.
-  std::vector<uint16_t> query_results = std::vector<uint16_t>(kBodyCountMax);
+  std::vector<uint16_t> neighbors = std::vector<uint16_t>(kBodyCountMax);
+  /// Empty between the stages of a step, each of which may use it.
+  BodySet scratch_bodies;
 };
 
 [[nodiscard]] Workspace& get_thread_workspace();

@@ -12,6 +12,7 @@ enum class ExtensionId : uint8_t {
   kStepClock = 1,
   /// One byte while students may only drive.
   kDriveOnly = 5,
+  kMotors = 6,
 };
 
 /// A frame or snapshot with a larger extension is corrupt.

@@ -109,7 +109,7 @@ void View::encode_frame(const TickChanges& changes, Bytes& frame) {
   const size_t view_hash_offset = frame.size() - sizeof(state.header.view_hash);
   write_frame_commands(changes.commands, writer);
 
-  if (state.motions.size() > kSparseMotionCountMax) {
+  if (state.motions.size() > (state.model_hash ? kSparseMotionCountMax : kSparseMotionCountStart)) {
     state.model_hash.reset();
     RangeEncoder encoder(frame);
     encode_changes(state, changes, encoder, encoder);

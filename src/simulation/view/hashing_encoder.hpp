@@ -5,9 +5,11 @@
 
 namespace tickarena::view {
 
-/// A frame with at most this many moving bodies changes few models. Updating their hash then costs
-/// less than reading all of them, above all from a cold cache.
-inline constexpr size_t kSparseMotionCountMax = 16;
+/// A frame with few moving bodies changes few models. Updating their hash then costs less than
+/// reading all of them, above all from a cold cache. Each change to that method reads them all, so
+/// it starts at the first count of bodies and ends above the second.
+inline constexpr size_t kSparseMotionCountStart = 12;
+inline constexpr size_t kSparseMotionCountMax = 24;
 
 /// A RangeEncoder for the elements of one FrameModel that keeps the hash of that up to date.
 class HashingEncoder : public RangeEncoder {

@@ -315,7 +315,7 @@ template void encode_motion(ViewState&, std::span<const PoseUpdate>, HashingEnco
 
 void prefetch_motion_models(const ViewState& state) {
   const FrameModel& model = state.model;
-  prefetch_line(&model);
+  prefetch_range(&model, &model.has_event);
   prefetch_bytes(&model.get_bytes()[sizeof(model) - kCacheLineSize], kCacheLineSize);
   for (Motion motion : state.motions) {
     advance_ages(motion);

@@ -54,7 +54,8 @@ void View::prefetch(PrefetchStage stage) const {
         prefetch_line(&state.bodies[slot].resting_pose);
       }
     }
-  } else if (stage == PrefetchStage::kNeighbors && state.motions.size() <= kSparseMotionCountMax) {
+  } else if (stage == PrefetchStage::kNeighbors && state.model_hash &&
+             state.motions.size() <= kSparseMotionCountMax) {
     prefetch_motion_models(state);
   } else if (stage == PrefetchStage::kNeighbors) {
     // The largest part comes last, so that it occupies the cache for the shortest time.

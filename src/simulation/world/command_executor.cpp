@@ -205,6 +205,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const FittedJointCommand& comman
   }
   state_.ownership.joint_owners.assign(*joint_id, sender_);
   events_.added_joints.push_back(*joint_id);
+  events_.has_motor_changes |= joint.motor_force_max != 0;
   return joint_id->value;
 }
 
@@ -261,6 +262,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const SetMotorCommand& command) 
   if (!may_move(state_.ownership.joint_owners.get_value(command.joint_id))) {
     return unexpected(kNotPermitted);
   }
+  const bool had_motor = joint->motor_force_max != 0;
   joint->motor_speed = command.speed;
   joint->motor_force_max = command.force_max.value_or(joint->motor_force_max);
   const MotorTarget target{command.target.value_or(0), command.speed};
@@ -268,6 +270,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const SetMotorCommand& command) 
       !state_.engine.set_motor(command.joint_id, joint->motor_speed, joint->motor_force_max)) {
     return unexpected(kInvalid);
   }
+  events_.has_motor_changes |= had_motor != (joint->motor_force_max != 0);
   if (command.target) {
     state_.motor_targets.assign(command.joint_id, target);
   } else {

@@ -25,6 +25,7 @@ void clear_events(TickEvents& events) {
   events.is_reset = false;
   events.has_stepped = false;
   events.has_changes_after_step = false;
+  events.has_motor_changes = false;
   events.added_bodies.clear();
   events.added_joints.clear();
   events.removed_bodies.clear();
@@ -115,6 +116,8 @@ void CurrentWorld::apply_commands(std::span<const TickCommand> commands, size_t 
     }
     state_.tick = state_.tick.next();
     const bool has_upgrade = !commands.empty() && is_supported_upgrade(commands.back());
+    // The views of a frozen world list no motors.
+    events_.has_motor_changes = has_upgrade;
     open_tick_ = OpenTick{.upgrade_count = has_upgrade ? 1U : 0U, .is_step_requested = false};
   }
   CommandExecutor executor(state_, events_, open_tick_->is_step_requested);
@@ -144,6 +147,8 @@ void CurrentWorld::prefetch(PrefetchStage stage) const {
     prefetch_elements(state_.ownership.joint_owners.get_entries());
     prefetch_elements(state_.ownership.rovers.get_entries());
     prefetch_elements(state_.holds.get_entries());
+    prefetch_elements(state_.motor_targets.get_entries());
+    prefetch_elements(state_.rover_starts.get_entries());
   } else if (stage == PrefetchStage::kLists) {
     for (const auto& entry : state_.holds.get_entries()) {
       state_.engine.prefetch_lookup(entry.key.body_id);

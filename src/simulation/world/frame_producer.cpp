@@ -2,6 +2,7 @@
 
 #include "simulation/formats/replica_checkpoint.hpp"
 #include "simulation/physics/moved_poses.hpp"
+#include "simulation/view/motor_list.hpp"
 #include "simulation/view/step_clock.hpp"
 #include "simulation/world/match_sections.hpp"
 
@@ -147,6 +148,14 @@ view::ArenaProperties describe_properties(const world::World& world) {
           .bounds_max = convert_vector(world.get_bounds().maximum)};
 }
 
+view::Extension describe_motors(const physics::Engine& engine) {
+  std::vector<JointId> joint_ids = engine.get_joint_ids();
+  std::erase_if(joint_ids, [&](JointId joint_id) {
+    return engine.find_joint(joint_id).value().motor_force_max == 0;
+  });
+  return view::encode_motor_list(joint_ids);
+}
+
 /// Each extension is a function of the world's hashed state alone, so checkpoints omit them.
 /// Unless `is_complete`, some that the last tick left unchanged are not listed.
 void describe_extensions(const world::World& world, bool is_complete,
@@ -155,6 +164,11 @@ void describe_extensions(const world::World& world, bool is_complete,
                                                world.get_tick(), world.get_controls().is_paused));
   extensions.push_back(
       {view::ExtensionId::kDriveOnly, world.get_controls().is_drive_only ? "\1" : ""});
+  if (is_complete || world.get_events().has_motor_changes) {
+    if (const physics::Engine* engine = world.get_engine().find_current_engine()) {
+      extensions.push_back(describe_motors(*engine));
+    }
+  }
   if (const auto reference = world.find_match()) {
     world::append_match_extensions(*reference, is_complete, extensions);
   }

@@ -38,6 +38,8 @@ void remove_body(BodyId body_id, WorldState& state, TickEvents& events) {
 }
 
 void remove_joint(JointId joint_id, WorldState& state, TickEvents& events) {
+  const std::optional<physics::JointDefinition> joint = state.engine.find_joint(joint_id);
+  events.has_motor_changes |= joint && joint->motor_force_max != 0;
   state.engine.remove_joint(joint_id);
   state.ownership.joint_owners.erase(joint_id);
   state.motor_targets.erase(joint_id);

@@ -103,6 +103,12 @@ StartPose avoid_full_position(const WorldState& state, const StartPose& pose) {
   return {position, pose.angle};
 }
 
+RoverStart select_creation_start(WorldState& state, ParticipantId owner) {
+  RoverStart start = select_start(state, owner, state.counters.placement_count);
+  start.pose = avoid_full_position(state, start.pose);
+  return start;
+}
+
 /// Returns true if another body reaches into the outline that the rover would have at `pose`.
 bool overlaps_rover_outline(const WorldState& state, BodyId rover_id, const StartPose& pose) {
   constexpr physics::Vector2 kHalfExtents = kRoverDefinition.shape.half_extents;
@@ -122,10 +128,34 @@ bool overlaps_rover_outline(const WorldState& state, BodyId rover_id, const Star
   return state.engine.overlaps_circle(pose.position, kInsetMax - kOverlapTolerance, rover_id);
 }
 
-Result<BodyId> create_rover_at(ParticipantId owner, const RoverStart& start, WorldState& state) {
+/// Returns a free pose on the lower or upper edge of the scene's bounds if `owner` waits for the
+/// end of a round. At its start, the rover would be an obstacle for the players.
+std::optional<StartPose> find_waiting_pose(const WorldState& state, ParticipantId owner) {
+  constexpr physics::Fixed kInset = physics::to_fixed(0.6);
+  const match::Player* player = state.match ? state.match->scoreboard.find_player(owner) : nullptr;
+  const Rectangle& bounds = state.scene->bounds;
+  if (player == nullptr || player->status != match::PlayerStatus::kWaiting ||
+      state.match->scoreboard.status.phase == match::Phase::kFinished ||
+      bounds.minimum.y + kInset > bounds.maximum.y - kInset) {
+    return std::nullopt;
+  }
+  for (const physics::Fixed y : {bounds.minimum.y + kInset, bounds.maximum.y - kInset}) {
+    for (physics::Fixed x = bounds.minimum.x + kInset; x <= bounds.maximum.x - kInset;
+         x += 2 * kInset) {
+      if (const StartPose pose{{x, y}}; has_clearance(state, pose)) {
+        return pose;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+/// The rover appears at `pose` if that is set, and otherwise at its `start`.
+Result<BodyId> create_rover_at(ParticipantId owner, const RoverStart& start, WorldState& state,
+                               const std::optional<StartPose>& pose = std::nullopt) {
   physics::BodyDefinition rover = kRoverDefinition;
-  rover.position = start.pose.position;
-  rover.angle = start.pose.angle;
+  rover.position = pose.value_or(start.pose).position;
+  rover.angle = pose.value_or(start.pose).angle;
   Result<BodyId> body_id = state.engine.create_body(rover);
   if (body_id) {
     state.ownership.body_owners.assign(*body_id, owner);
@@ -212,9 +242,8 @@ Result<void> fit_anchors(const physics::BodyDefinition& body_a,
 }
 
 Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
-  RoverStart start = select_start(state, owner, state.counters.placement_count);
-  start.pose = avoid_full_position(state, start.pose);
-  return create_rover_at(owner, start, state);
+  const RoverStart start = select_creation_start(state, owner);
+  return create_rover_at(owner, start, state, find_waiting_pose(state, owner));
 }
 
 StartPose assign_new_start(BodyId rover_id, WorldState& state) {
@@ -255,7 +284,7 @@ Result<void> restore_rovers(const WorldState& previous, WorldState& state) {
       [&](BodyId rover_id) { return find_own_start(rover_id, /*is_listed=*/false); }));
   for (const auto& [owner, rover_id] : previous.ownership.rovers.get_entries()) {
     if (!state.ownership.rovers.contains(owner)) {
-      TICKARENA_RETURN_IF_ERROR(create_rover(owner, state));
+      TICKARENA_RETURN_IF_ERROR(create_rover_at(owner, select_creation_start(state, owner), state));
     }
   }
   return {};

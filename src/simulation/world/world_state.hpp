@@ -158,6 +158,8 @@ struct TickEvents {
   bool has_changes_after_step = false;
   /// The tick is that of a checkpoint of engine version 1 or 2, which lacks `has_stepped`.
   bool is_step_unknown = false;
+  /// The set of joints with a motor may have changed.
+  bool has_motor_changes = false;
   std::vector<BodyId> added_bodies;
   std::vector<JointId> added_joints;
   std::vector<BodyId> removed_bodies;

@@ -1,7 +1,7 @@
 """Checks of teacher actions, revocations, experiments, imports and forks."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from checks.commands import list_logged_commands
 from client import payloads
@@ -24,11 +24,15 @@ def get_removal_key(revocation):
 
 def check_teacher_actions(record):
     positions_by_key = get_teacher_positions(record)
+    actions_by_key = defaultdict(list)
     for action in record.teacher_actions:
-        positions = positions_by_key.pop((action.arena_id, action.payload), [])
-        expected = [action.position] if action.position else positions[:1]
-        if positions != ([] if action.status in REFUSED_STATUSES else expected):
-            yield f"{action} is logged at positions={positions}"
+        actions_by_key[action.arena_id, action.payload].append(action)
+    for key, actions in actions_by_key.items():
+        positions = Counter(positions_by_key.pop(key, []))
+        confirmed = Counter(action.position for action in actions if action.position)
+        count_max = sum(action.status not in REFUSED_STATUSES for action in actions)
+        if confirmed - positions or positions.total() > count_max:
+            yield f"{actions} are logged at positions={list(positions)}"
     removals = {get_removal_key(r) for r in record.revocations if r.kind == "participant"}
     for key in positions_by_key.keys() - removals:
         yield f"nobody sent the teacher command {key} at positions={positions_by_key[key]}"

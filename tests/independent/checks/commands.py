@@ -16,7 +16,7 @@ def list_logged_commands(record, is_teacher=False):
     for arena_id, history in record.histories.items():
         for tick, commands in history.commands.items():
             for index, command in enumerate(commands):
-                if command.is_teacher == is_teacher:
+                if command.is_teacher == is_teacher and not command.is_engine_upgrade:
                     yield command, (arena_id, tick, index)
 
 
@@ -49,6 +49,14 @@ def check_scheduled_at_target_tick(record):
     for command in record.commands:
         position = positions.get(get_key(command))
         if command.target_tick and position and position[1] != command.target_tick:
+            yield f"{command} is logged at position={position}"
+
+
+def check_never_saved_after_expiry(record):
+    positions = get_positions(record)
+    for command in record.commands:
+        position = positions.get(get_key(command))
+        if position and 0 < command.expiry_tick < position[1]:
             yield f"{command} is logged at position={position}"
 
 

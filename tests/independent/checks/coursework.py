@@ -1,7 +1,4 @@
-"""Checks of stored programs and of scores."""
-
-from checks.commands import list_logged_commands
-from client import payloads
+"""Checks of stored programs."""
 
 # The statuses that promise that a save changed nothing.
 REFUSED_STATUSES = 409, 429, 503
@@ -43,19 +40,3 @@ def check_programs_persist(record):
             if request.answered_at < started_at and is_kept:
                 if versions.get(request.version) != request.source:
                     yield f"{request} is missing from the export after time={started_at}"
-
-
-def check_scores_follow_the_log(record):
-    corrections = [
-        (tick, payloads.decode_score_amount(command.payload))
-        for command, (_, tick, _) in list_logged_commands(record, is_teacher=True)
-        if command.payload[0] == payloads.ADJUST_SCORE
-    ]
-    for reading in record.scores:
-        expected = sum(amount for tick, amount in corrections if tick <= reading.tick)
-        if reading.score != expected:
-            yield f"{reading} differs from the logged sum={expected}"
-        for action in record.teacher_actions:
-            if action.arena_id == reading.arena_id and action.status == 200:
-                if action.answered_at < reading.sent_at and action.position[0] > reading.tick:
-                    yield f"{reading} lacks {action}"

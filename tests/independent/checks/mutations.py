@@ -3,6 +3,7 @@
 A mutation receives a copy whose containers it may change. Their elements are immutable.
 """
 
+import collections
 import copy
 import dataclasses
 import functools
@@ -15,7 +16,10 @@ from checks import (
     commands,
     coursework,
     generations,
+    owners,
+    scores,
     timeline,
+    upgrades,
     views,
 )
 from client import payloads
@@ -211,8 +215,15 @@ def omit_required_event(record):
     del record.event_counts[cluster.REQUIRED_EVENTS[0]]
 
 
+def get_unique_saved_action(record):
+    """An unanswered request with the same payload would explain a further logged copy."""
+    counts = collections.Counter(action.payload for action in record.teacher_actions)
+    return next(a for a in record.teacher_actions if a.position and counts[a.payload] == 1)
+
+
 def replace_saved_action(record, **changes):
-    replace_first(record.teacher_actions, lambda action: action.position, lambda _: changes)
+    action = get_unique_saved_action(record)
+    replace_first(record.teacher_actions, action.__eq__, lambda _: changes)
 
 
 def misreport_action(record):
@@ -224,7 +235,7 @@ def apply_refused_action(record):
 
 
 def repeat_action(record):
-    action = next(action for action in record.teacher_actions if action.position)
+    action = get_unique_saved_action(record)
     log = record.histories[action.arena_id].commands
     log[1] = log[1] + [LoggedCommand(0, 0, 0, action.payload, is_teacher=True)]
 
@@ -353,12 +364,86 @@ def restore_first_program_version(record):
     record.restore = record.restore._replace(program_versions={1: "first"})
 
 
+def change_last_result(record, group, field):
+    rounds = copy.deepcopy(record.scores[-1].rounds)
+    rounds[0][group][0][field] += 1
+    record.scores[-1] = record.scores[-1]._replace(rounds=rounds)
+
+
 def miscount_score(record):
-    record.scores[-1] = record.scores[-1]._replace(score=record.scores[-1].score + 1)
+    change_last_result(record, "teams", "score")
+
+
+def misrank_player(record):
+    change_last_result(record, "players", "rank")
+
+
+def score_one_tick_late(record):
+    positions = record.match_positions
+    record.match_positions = {tick: positions.get(tick + 1, []) for tick in positions}
+
+
+def lose_corrections(record):
+    log = record.histories[record.scores[0].arena_id].commands
+    type_byte = bytes([payloads.ADJUST_SCORE])
+    log.update({t: [c for c in log[t] if not c.payload.startswith(type_byte)] for t in log})
+
+
+def alter_late_joiners_scoreboard(record):
+    arena_id = record.scores[0].arena_id
+    snapshot = [d for d in record.deliveries if d.snapshot_reason and d.arena_id == arena_id][-1]
+    payload = snapshot.payload[:-1] + bytes([snapshot.payload[-1] ^ 2])
+    record.deliveries = [snapshot._replace(payload=payload)]
 
 
 def read_outdated_score(record):
-    record.scores.append(record.scores[0]._replace(tick=0, score=0, sent_at=math.inf))
+    record.scores.append(record.scores[0]._replace(tick=0, sent_at=math.inf))
+
+
+def upgrade_engine_early(record):
+    record.finalization_started_at = math.inf
+    get_first_saved(record)[1][1] = [LoggedCommand(0, 0, 0, bytes([payloads.UPGRADE_ENGINE]))]
+
+
+def omit_engine_upgrade(record):
+    record.finalization_started_at = record.finalization_started_at or record.scores[0].sent_at
+    log = get_first_saved(record)[1]
+    log.update({tick: [c for c in log[tick] if not c.is_engine_upgrade] for tick in log})
+
+
+def save_expired_command(record):
+    command = next(command for command in record.commands if command.expiry_tick)
+    record.commands = [command]
+    logged = LoggedCommand(*commands.get_key(command), command.participant_id, command.payload)
+    log = record.histories[command.arena_id].commands
+    log[max(log) + command.expiry_tick] = [logged]
+
+
+def add_owner_request(record, method, status, get_arenas):
+    """Adds a request that follows the creation of an arena which nobody deletes."""
+    created = next(request for request in record.owner_requests if request.status == 201)
+    time = created.answered_at + 1
+    request = created._replace(method=method, sent_at=time, answered_at=time, status=status)
+    record.owner_requests = [created, request._replace(arenas=get_arenas(*created.arenas[0]))]
+
+
+def omit_listed_arena(record):
+    add_owner_request(record, "GET", 200, lambda *_: ())
+
+
+def list_deleted_arena(record):
+    add_owner_request(record, "DELETE", 204, lambda *arena: (arena,))
+    listing = record.owner_requests[0]._replace(method="GET", status=200, sent_at=math.inf)
+    record.owner_requests.append(listing)
+
+
+def exceed_quota(record):
+    arenas = tuple((index, str(index)) for index in range(owners.ARENA_QUOTA))
+    add_owner_request(record, "POST", 201, lambda *_: arenas)
+
+
+def create_second_arena(record):
+    add_owner_request(record, "POST", 201, lambda arena_id, name: ((arena_id + 1, name),))
 
 
 def miss_expectation(group, record):
@@ -426,7 +511,21 @@ MUTATIONS_BY_CHECK = {
     coursework.check_program_versions_are_unique: [overwrite_other_tab, store_refused_save],
     coursework.check_program_reads_are_current: [read_outdated_program],
     coursework.check_programs_persist: [lose_program_versions],
-    coursework.check_scores_follow_the_log: [miscount_score, read_outdated_score],
+    scores.check_results_follow_the_rules: [miscount_score, misrank_player, lose_corrections],
+    scores.check_viewed_scores_follow_the_rules: [
+        score_one_tick_late,
+        alter_late_joiners_scoreboard,
+    ],
+    scores.check_results_are_current: [read_outdated_score],
+    upgrades.check_engine_changes_at_finalization: [upgrade_engine_early, omit_engine_upgrade],
+}
+
+# The same for a record of the variant `owners`.
+OWNER_MUTATIONS_BY_CHECK = {
+    commands.check_never_saved_after_expiry: [save_expired_command],
+    owners.check_lists_are_exact: [omit_listed_arena, list_deleted_arena],
+    owners.check_quota_holds: [exceed_quota],
+    owners.check_each_key_has_one_arena: [create_second_arena],
 }
 
 # The same for a record that has a restore.

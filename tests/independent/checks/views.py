@@ -72,6 +72,9 @@ def find_wrong_spawns(view, previous_body_ids, frame, commands):
             continue
         if command.payload[0] == payloads.REMOVE_BODY:
             removed_ids.add(int.from_bytes(command.payload[1:], "little"))
+        elif command.payload[0] == payloads.START_ROUND:
+            # Every body is replaced.
+            added_ids, removed_ids = set(), previous_body_ids
         elif command.payload[0] == payloads.CLAIM_ROVER:
             added_ids.discard(body_id)
         elif command.payload[0] == payloads.SPAWN and body_id not in removed_ids:
@@ -85,22 +88,31 @@ def find_wrong_spawns(view, previous_body_ids, frame, commands):
         yield f"tick={view.header.tick} has extra added_ids={added_ids} or keeps {removed_ids}"
 
 
-def check_decoded_views(record):
-    """Decodes each distinct payload of an arena once; check_viewers_agree covers the copies."""
-    distinct = {(d.arena_id, d.payload): d for d in record.deliveries}.values()
+def decode_views(deliveries):
+    """Yields (delivery, View or DecodeError, previous body ids) for each distinct payload."""
+    distinct = {(d.arena_id, d.payload): d for d in deliveries}.values()
     views = {}
     for delivery in sorted(distinct, key=lambda d: (d.tick, d.snapshot_reason)):
-        view = views.pop(delivery.arena_id, None)
+        view, previous_body_ids = views.pop(delivery.arena_id, None), None
         try:
             if delivery.snapshot_reason:
                 view = View(delivery.payload)
             elif view and view.header.tick + 1 == delivery.tick:
                 previous_body_ids = set(view.bodies)
                 view.apply_frame(delivery.payload)
-                commands = record.histories[delivery.arena_id].commands.get(delivery.tick, [])
-                yield from find_wrong_spawns(view, previous_body_ids, delivery.payload, commands)
             else:
                 raise DecodeError("the previous tick has no view")
             views[delivery.arena_id] = view
         except DecodeError as error:
-            yield f"{describe_delivery(delivery)}: {error}"
+            view = error
+        yield delivery, view, previous_body_ids
+
+
+def check_decoded_views(record):
+    """check_viewers_agree covers the copies of a payload."""
+    for delivery, view, previous_body_ids in decode_views(record.deliveries):
+        if isinstance(view, DecodeError):
+            yield f"{describe_delivery(delivery)}: {view}"
+        elif not delivery.snapshot_reason:
+            commands = record.histories[delivery.arena_id].commands.get(delivery.tick, [])
+            yield from find_wrong_spawns(view, previous_body_ids, delivery.payload, commands)

@@ -105,16 +105,19 @@ class CommandSession:
             self.session_id, epoch, first_sequence, token, self.opened_tick
         )
 
-    def prepare_command(self, payload, target_tick=0, permitted_refusals=(), is_valid=True):
+    def prepare_command(
+        self, payload, target_tick=0, permitted_refusals=(), is_valid=True, expiry_tick=0
+    ):
         """Records a command as sent and returns its message."""
         self.sequence += 1
         command = Command(
             *(self.session_id, self.sequence, self.identity["arena_id"], self.participant_id),
             *(payload, target_tick, time.monotonic(), frozenset(permitted_refusals), is_valid),
+            expiry_tick,
         )
         self.unresolved[self.sequence] = command
         self.record.commands.append(command)
-        return messages.encode_submit_command(self.sequence, target_tick, payload)
+        return messages.encode_submit_command(self.sequence, target_tick, payload, expiry_tick)
 
     async def submit_command(self, *arguments, **options):
         await self.connection.send_message(self.prepare_command(*arguments, **options))

@@ -10,7 +10,7 @@ from client.wire import encode_varint
 VERSION = 2
 PROBE, PROBE_ANSWER, CONNECTION_ERROR, GENERATION_NOTICE = range(0x01, 0x05)
 OPEN_EPOCH, SUBMIT_COMMAND, EPOCH_OPENED, ACKNOWLEDGEMENT, REFUSAL, EPOCH_ENDED = range(0x10, 0x16)
-SESSION_ERROR, SESSION_GENERATION, JOIN_EPOCH = range(0x16, 0x19)
+SESSION_ERROR, SESSION_GENERATION, JOIN_EPOCH, SUBMIT_EXPIRING_COMMAND = range(0x16, 0x1A)
 SUBSCRIBE, SNAPSHOT, FRAME, STREAM_STATUS, REDIRECT = range(0x20, 0x25)
 SUBSCRIBE_STANDBY, SET_DELIVERY = 0x27, 0x28
 EVERY_TICK, EVEN_TICKS, ODD_TICKS, STANDBY = range(1, 5)
@@ -42,8 +42,10 @@ def encode_open_epoch(session_id, epoch, first_unresolved_sequence, token, opene
     return struct.pack("<BBQ", OPEN_EPOCH, VERSION, session_id) + fields + token.encode()
 
 
-def encode_submit_command(sequence, target_tick, payload):
-    return bytes([SUBMIT_COMMAND]) + encode_varint(sequence) + encode_varint(target_tick) + payload
+def encode_submit_command(sequence, target_tick, payload, expiry_tick=0):
+    fields = (sequence, target_tick, expiry_tick, 0) if expiry_tick else (sequence, target_tick)
+    message_type = SUBMIT_EXPIRING_COMMAND if expiry_tick else SUBMIT_COMMAND
+    return bytes([message_type]) + b"".join(map(encode_varint, fields)) + payload
 
 
 def encode_subscribe(next_tick, view_hash, token, generation=0, message_type=SUBSCRIBE):

@@ -4,7 +4,8 @@ import struct
 
 CLAIM_ROVER, FORCE, DRIVE, SPAWN, JOINT, REMOVE_BODY = range(1, 7)
 SET_PAUSED, REMOVE_PARTICIPANT, SET_PERMISSIONS = 16, 20, 21
-START_ROUND, ADJUST_SCORE = 23, 25
+START_ROUND, END_ROUND, ADJUST_SCORE = 23, 24, 25
+UPGRADE_ENGINE = 255
 OWN_ROVER = 0
 
 
@@ -62,10 +63,13 @@ def encode_set_paused(is_paused):
     return bytes([SET_PAUSED, is_paused])
 
 
-def encode_adjust_team_score(amount):
-    """Corrects the first counter of the first team in the latest round."""
-    return struct.pack("<B2I2Bi", ADJUST_SCORE, 0, 0, 1, 0, amount)
+def encode_adjust_score(round_number, participant_id, team_number, amount):
+    """Corrects the first counter."""
+    return struct.pack(
+        "<B2I2Bi", ADJUST_SCORE, round_number, participant_id, team_number, 0, amount
+    )
 
 
-def decode_score_amount(payload):
-    return struct.unpack("<i", payload[-4:])[0]
+def decode_adjust_score(payload):
+    """Returns the round, participant id, team, counter index and amount."""
+    return struct.unpack("<2I2Bi", payload[1:])

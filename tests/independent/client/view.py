@@ -56,6 +56,7 @@ class View:
         self.header = read_header(reader)
         self.previous_state_hash = reader.read_u64()
         self.bodies, self.joints, self.predictors, self.object_hashes = {}, {}, {}, {}
+        self.extensions = {}
         decoder = RangeDecoder(reader.read_tail())
         is_adapted = [INITIAL_PROBABILITY]
         self.models = array("H", [INITIAL_PROBABILITY] * MODEL_COUNT)
@@ -72,6 +73,7 @@ class View:
         for _ in range(section.read_count()):
             self.set_joint(section.read_joint())
         self.verify_hash()
+        self.read_extensions(decoder)
 
     def apply_frame(self, frame):
         reader = Reader(frame)
@@ -86,6 +88,20 @@ class View:
         if decoder.read_bit(self.models, HAS_MOTION):
             self.read_motion(decoder)
         self.verify_hash()
+        self.read_extensions(decoder)
+
+    def read_extensions(self, decoder):
+        reader = Reader(decoder.data[decoder.offset :])
+        if not reader.data:
+            return
+        expected_hash = reader.read_u64()
+        while reader.has_bytes():
+            extension_id = reader.read_u8()
+            self.extensions[extension_id] = reader.read_bytes(reader.read_varint())
+        self.extensions = {id: data for id, data in self.extensions.items() if data}
+        digests = [(id, xxhash.xxh3_64_intdigest(data)) for id, data in self.extensions.items()]
+        if sum(fold_words(0, *digest) for digest in digests) % 2**64 != expected_hash:
+            raise DecodeError(f"{self.header} has extensions that differ from their hash")
 
     def set_body(self, body):
         self.bodies[body.id] = body

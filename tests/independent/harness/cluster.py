@@ -19,6 +19,7 @@ from client.http_api import Api, send_request, sign_token
 CLUSTER_ID = "independent"
 # Each run has its own loopback addresses, so fixed ports do not collide.
 RELAY_PORT, PEER_PORT, CLIENT_PORT = 7101, 7102, 7103
+ROLES = "sequencer", "simulator", "router", "gateway"
 EXIT_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
 
 
@@ -62,6 +63,11 @@ class ExistingCluster:
 
 
 class Cluster(ExistingCluster):
+    # A subclass's ids, by the name of the attribute that lists a role's nodes.
+    replaced_node_ids = {}
+    # Without the relay, no link can be delayed or cut.
+    has_relayed_links = True
+
     def __init__(self, binary, directory, member_count, spare_count=0):
         """`spare_count` is the number of sequencers, and of simulators, that can be drained."""
         self.directory = directory
@@ -69,6 +75,8 @@ class Cluster(ExistingCluster):
         self.sequencers = list(range(1, member_count + 1 + spare_count))
         self.simulators = list(range(11, 14 + spare_count))
         self.routers, self.gateways = [21, 22], [31, 32]
+        for role, node_ids in self.replaced_node_ids.items():
+            setattr(self, role, list(node_ids))
         self.minority_size = member_count // 2
         self.subnet, self.subnet_socket = reserve_subnet()
         self.token_key = secrets.token_hex(32).encode()
@@ -105,6 +113,12 @@ class Cluster(ExistingCluster):
     def get_node_id(self, url):
         return int(urlsplit(url).hostname.removeprefix(f"{self.subnet}."))
 
+    def get_role(self, node_id):
+        return next(role for role in ROLES if node_id in getattr(self, f"{role}s"))
+
+    def get_node_executable(self, node_id):
+        return [self.binary]
+
     def get_data_directory(self, node_id):
         return self.directory / f"data-{node_id}"
 
@@ -115,7 +129,7 @@ class Cluster(ExistingCluster):
         return self.directory / f"node-{node_id}.toml"
 
     def write_configuration(self, node_id):
-        role = ("sequencer", "simulator", "router", "gateway")[node_id // 10]
+        role = self.get_role(node_id)
         host = f"{self.subnet}.{node_id}"
         controllers = ", ".join(
             f'{{ id = {id}, peer_address = "{self.subnet}.{id}:{RELAY_PORT}" }}'
@@ -126,7 +140,7 @@ class Cluster(ExistingCluster):
             id = {node_id}
             role = "{role}"
             peer_address = "{host}:{RELAY_PORT}"
-            peer_listen_address = "{host}:{PEER_PORT}"
+            peer_listen_address = "{host}:{PEER_PORT if self.has_relayed_links else RELAY_PORT}"
             data_directory = "{self.get_data_directory(node_id)}"
             thread_count = 2
             enable_fault_injection = {json.dumps(role == "simulator")}
@@ -154,7 +168,7 @@ class Cluster(ExistingCluster):
             if node_id in self.processes:
                 continue
             path = self.get_configuration_path(node_id)
-            command = [*prefix, self.binary, "node", "--config", path]
+            command = [*prefix, *self.get_node_executable(node_id), "node", "--config", path]
             self.get_runtime_directory(node_id).mkdir(mode=0o700, exist_ok=True)
             environment = os.environ | {"RUNTIME_DIRECTORY": self.get_runtime_directory(node_id)}
             with open(self.directory / f"node-{node_id}.log", "ab") as log:
@@ -162,8 +176,9 @@ class Cluster(ExistingCluster):
                     EXIT_WITH_PARENT + command, stdout=log, stderr=log, env=environment
                 )
             self.processes[node_id] = process
-            host = f"{self.subnet}.{node_id}"
-            self.call_relay("add_node", node_id, process.pid, host, RELAY_PORT, PEER_PORT)
+            if self.has_relayed_links:
+                host = f"{self.subnet}.{node_id}"
+                self.call_relay("add_node", node_id, process.pid, host, RELAY_PORT, PEER_PORT)
 
     def kill_processes(self, node_ids):
         processes = {id: self.processes.pop(id) for id in list(node_ids) if id in self.processes}

@@ -6,13 +6,13 @@ import signal
 
 from client.http_api import send_request
 from harness import disks, revocations
+from harness.cluster import ROLES
 from harness.experiments import import_and_fork, save_experiment
 from harness.faults import Faults, name_calls
 
 DORMANT_ARENA_COUNT = 8
 # Archival takes about 70 s, and an election may start that time again.
 ARCHIVAL_TIMEOUT_S = 300
-ROLES = "sequencer", "simulator", "router", "gateway"
 
 
 class MaintenanceFaults(Faults):
@@ -64,7 +64,7 @@ class MaintenanceFaults(Faults):
 
     def select_peer(self, node_id):
         return self.random.choice(
-            [id for id in self.get_nodes(ROLES[node_id // 10]) if id != node_id]
+            [id for id in self.get_nodes(self.cluster.get_role(node_id)) if id != node_id]
         )
 
     async def kill_target(self, node_id):
@@ -181,6 +181,12 @@ class MaintenanceFaults(Faults):
         await self.kill_leader(node_id)
         self.cluster.heal_faults()
         await self.wait_for_drain(node_id)
+        await self.remove_node(node_id)
+        await self.observer.wait_for_progress()
+        nodes[-1] = node_id + 1
+        self.cluster.write_configuration(nodes[-1])
+
+    async def remove_node(self, node_id):
         self.cluster.kill_nodes([node_id])
 
         async def try_remove_node():
@@ -190,9 +196,6 @@ class MaintenanceFaults(Faults):
 
         subject = f"removal of node_id={node_id}"
         await self.observer.wait_until_resolved("maintenance", subject, try_remove_node)
-        await self.observer.wait_for_progress()
-        nodes[-1] = node_id + 1
-        self.cluster.write_configuration(nodes[-1])
 
     async def prepare_requests(self, name):
         """Returns coroutines that each change an arena through the HTTP API."""

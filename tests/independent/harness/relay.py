@@ -84,8 +84,8 @@ class Relay:
         )
 
     async def remove_node(self, node_id):
-        del self.process_ids[node_id]
-        self.servers.pop(node_id).close()
+        if self.process_ids.pop(node_id, None):
+            self.servers.pop(node_id).close()
 
     async def discard_held_bytes(self):
         """Keeps only the ends of streams, as if the senders' hosts had died."""

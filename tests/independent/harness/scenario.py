@@ -25,6 +25,7 @@ SLOW_EVENTS = (
     "program POST 200",
     "program POST 409",
     "results 200",
+    "results of a third round",
     "resume from standby",
     "epoch continued on the second path",
 )
@@ -35,6 +36,8 @@ class Scenario:
 
     selected_checks = None
     slow_events = SLOW_EVENTS
+    # False if a fault starts the match later.
+    starts_match = True
 
     def __init__(self, cluster, record, task_group, options):
         self.cluster, self.record, self.options = cluster, record, options
@@ -55,7 +58,8 @@ class Scenario:
         workload.managed_arena_id = managed_id
         await workload.start_class(busy_id, self.options.students)
         await workload.start_class(quiet_id, 2)
-        await scores.start_match(workload)
+        if self.starts_match:
+            await scores.start_match(workload)
         self.program_editor = ProgramEditor(workload, quiet_id)
         await self.program_editor.start_editing()
         for _ in range(2):
@@ -126,6 +130,10 @@ class Scenario:
         for arena_id in last_ticks:
             record.histories[arena_id] = await export_history(api, arena_id)
             record.replays[arena_id] = await self.cluster.run_admin_command("replay", arena_id)
+        if match_id := self.workload.match_arena_id:
+            # The replay can end with ticks that have no hash yet, which the CSV omits.
+            await self.wait_for_hashes({match_id: record.replays[match_id][1].get("last_tick", 0)})
+            await scores.export_match(self.workload)
 
     async def export_recent_history(self):
         api, arena_id = self.cluster.api, self.workload.arena_ids[0]

@@ -52,7 +52,7 @@ class Workload:
         self.record, self.task_group = record, task_group
         self.random = random_module.Random(seed)
         self.arena_ids, self.sessions, self.sender_tasks, self.viewer_tasks = [], [], [], []
-        self.bouncing_arena_id = self.managed_arena_id = None
+        self.bouncing_arena_id = self.managed_arena_id = self.match_arena_id = None
         # Distinguishes this run's arenas in a cluster that has others.
         self.name_prefix = f"temporary-{secrets.token_hex(4)}"
         # The clients that must make progress whenever the cluster can.
@@ -63,21 +63,22 @@ class Workload:
         self.arena_ids.append(await self.api.create_arena(name, scene))
         return self.arena_ids[-1]
 
-    async def send_once(self, method, path, body=None, url=None):
+    async def send_once(self, method, path, body=None, url=None, permitted_errors=()):
         """Sends an admin's request to `url` or any gateway. Returns the status and the body."""
         url = url or self.random.choice(self.api.gateway_urls)
         status, content = await send_request(url, method, path, self.api.admin_token, body)
-        if status and status >= 400 and status not in (429, 503, 504):
+        if status and status >= 400 and status not in (429, 503, 504, *permitted_errors):
             subject = f"{method} {path}: {content!r}"
             self.record.add_expectation("api", subject, "success or a retryable error", status)
         return status, json.loads(content or "{}")
 
-    async def send_action(self, arena_id, payload, body):
+    async def send_action(self, arena_id, payload, body, permitted_errors=()):
         """Sends a teacher's action once, and returns the status."""
         actions = self.record.teacher_actions
         index = len(actions)
         actions.append(TeacherAction(arena_id, payload, None, None))
-        status, response = await self.send_once("POST", f"/v1/arenas/{arena_id}/actions", body)
+        path = f"/v1/arenas/{arena_id}/actions"
+        status, response = await self.send_once("POST", path, body, None, permitted_errors)
         position = (response["tick"], response["index"]) if status in (200, 202) else None
         actions[index] = TeacherAction(arena_id, payload, status, position, time.monotonic())
         return status

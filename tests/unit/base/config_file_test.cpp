@@ -82,6 +82,7 @@ TEST(ConfigFile, ErrorNamesKeyAndValue) {
       {"id = 2,", "id = 1,", "cluster.controllers[1].id = 1 must be unique"},
       {"id = 2,", "id = 2, port = 1,", "unknown key cluster.controllers[1].port"},
       {"[cluster]", "[cluster]\nreplication_factor = 4", "cluster.replication_factor = 4"},
+      {"[cluster]", "[cluster]\npartition_count_min = 513", "partition_count_min = 513 must be"},
       {"[client]", "[client]\ntls_certificate_file = \"a\"", "client.tls_private_key_file"},
       {"[node]", "version = 2\nnew_key = 1\n[node]", "version = 2 is not supported"},
   };

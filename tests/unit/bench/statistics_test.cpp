@@ -56,14 +56,13 @@ class StatisticsTest : public ::testing::Test {
   }
 
   RunStatistics compute(std::span<const FaultEffects> faults = {}) {
-    const Workload workload{.duration = 10s,
-                            .warmup = 1s,
-                            .groups = {{.stop = 10s}},
-                            .arenas = {{.spectator_count = 4}}};
+    const Workload workload{
+        .duration = 10s, .warmup = 1s, .groups = {group}, .arenas = {{.spectator_count = 4}}};
     const ArenaRecords records{.blocks = {&block}};
     return compute_statistics(workload, {&records, 1}, faults);
   }
 
+  ArenaGroup group{.stop = 10s};
   pb::ShardRecord shard;
   pb::BlockRecord& block = *shard.add_blocks();
 };
@@ -119,6 +118,16 @@ TEST_F(StatisticsTest, ArenaThatStopsTickingIsSlowAndStalled) {
   const RunStatistics run = compute();
   EXPECT_NEAR(run.groups[0].tick_rates_hz.at(0), 30, 0.2);
   EXPECT_EQ(run.stalled_arena_ids.size(), 1);
+}
+
+TEST_F(StatisticsTest, RefusableArenaWithoutTicksIsStalledUnlessItWaits) {
+  group.may_be_refused = true;
+  block.add_joins()->set_due_us(1);
+  EXPECT_EQ(compute().stalled_arena_ids.size(), 1);
+  block.set_is_waiting(true);
+  EXPECT_EQ(compute().stalled_arena_ids.size(), 0);
+  group.may_be_refused = false;
+  EXPECT_EQ(compute().stalled_arena_ids.size(), 1);
 }
 
 TEST_F(StatisticsTest, RecoveryEndsWithTheOutagesThatTheFaultStarted) {

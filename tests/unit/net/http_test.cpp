@@ -84,6 +84,25 @@ TEST_F(HttpTest, ExchangesBodiesLargerThanTheStreamBuffer) {
   EXPECT_TRUE(response->body == "/prefix/a?b=1" + body);
 }
 
+TEST_F(HttpTest, ClientReusesAStreamOnlyOnRequestAndWhileItIsOpen) {
+  const auto get_stream_id = [&](const HttpRequest& request) {
+    EXPECT_EQ(send_request("http://server", request).value().body, request.target);
+    return echo.last_stream_id;
+  };
+  const HttpHeaders headers{{"Connection", "keep-alive"}};
+  const StreamId first_id = get_stream_id({.target = "/1", .headers = headers});
+  EXPECT_NE(get_stream_id({.target = "/2"}), first_id);
+  EXPECT_FALSE(send_request("http://server:81", {.headers = headers}));
+  EXPECT_EQ(get_stream_id({.target = "/3", .headers = headers}), first_id);
+  simulation.run_for(HttpServerOptions().transfer_timeout + 1s);
+  const StreamId second_id = get_stream_id({.target = "/4", .headers = headers});
+  EXPECT_NE(second_id, first_id);
+  // A late response must not be taken for that of the next request.
+  EXPECT_FALSE(send_request("http://server", {.target = "/hold", .headers = headers}));
+  echo.server.respond(second_id, {.body = "late"});
+  EXPECT_NE(get_stream_id({.target = "/5", .headers = headers}), second_id);
+}
+
 TEST_F(HttpTest, ClientReportsEachKindOfFailure) {
   EXPECT_EQ(send_request("ftp://server", {}).error().code, ErrorCode::kInvalidArgument);
   EXPECT_EQ(send_request("http://server:81", {}).error().code, ErrorCode::kUnavailable);

@@ -111,8 +111,8 @@ TEST(PeerNetworkDials, CrossingDialsOpenOneLink) {
 }
 
 TEST_F(PeerNetworkTest, LinkClosesOnlyWithoutDialerAndData) {
-  node_a->network.set_closes_unused_links(true);
-  node_b->network.set_closes_unused_links(true);
+  node_a->network.set_sparse(true);
+  node_b->network.set_sparse(true);
   simulation.run_for(20s);
   node_b->network.stop_connecting(kNodeA);
   const auto send_for_10_s = [&](Channel channel) {
@@ -338,6 +338,35 @@ TEST_F(PeerRelayTest, TunnelStaysWhileTheDirectPathIsSlow) {
   simulation.run_for(7s);
   EXPECT_TRUE(node_a->network.is_connected(kNodeB));
   EXPECT_FALSE(node_a->network.is_relayed(kNodeB));
+}
+
+/// The direct path stalls for 0.5 s in every 7 s, which exceeds a tunnel's hold time.
+class StallingPathTest : public PeerRelayTest {
+ protected:
+  /// Returns how often the link between nodes A and B was replaced during ten stalls.
+  size_t count_replaced_links(bool sends_messages) {
+    SimulatedNetwork& network = simulation.get_network();
+    network.heal();
+    simulation.run_for(70s);
+    node_b->events.clear();
+    for (int step = 0; step < 1400; ++step) {
+      network.set_blocked("a", "b", step % 140 >= 130);
+      if (sends_messages) {
+        node_a->environment.post([this] { node_a->network.send_bytes(kNodeB, kChannel, "tick"); });
+      }
+      simulation.run_for(50ms);
+    }
+    return std::ranges::count(node_b->events, "connected");
+  }
+};
+
+TEST_F(StallingPathTest, QuietLinkGetsNoTunnel) {
+  EXPECT_EQ(count_replaced_links(/*sends_messages=*/false), 0);
+}
+
+TEST_F(StallingPathTest, TunnelsOfABusyLinkBackOff) {
+  // Two tunnels, each followed by a direct link.
+  EXPECT_THAT(count_replaced_links(/*sends_messages=*/true), testing::AnyOf(2, 4));
 }
 
 TEST_F(PeerRelayTest, NoTunnelPassesAnUntrustedNodeOrJoinsTwoRelays) {

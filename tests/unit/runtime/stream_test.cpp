@@ -103,6 +103,38 @@ TEST_P(StreamTest, PeerThatStopsReadingBlocksTheWriterAndLosesNothing) {
   EXPECT_TRUE(loopback.get_client().received == data);
 }
 
+TEST_P(StreamTest, BatchedWritesKeepTheirOrderUntilTheStreamFillsAndCloses) {
+  ASSERT_TRUE(loopback.connect());
+  const Bytes data = make_counting_bytes(16 << 20);
+  ByteView unsent = data;
+  const auto write_prefix = [&](size_t size) {
+    const ByteView prefix = unsent.substr(0, size);
+    const size_t accepted_size = loopback.environment.write(loopback.server_id, {&prefix, 1});
+    unsent.remove_prefix(accepted_size);
+    return accepted_size == size;
+  };
+  const auto has_received_all = [&] {
+    return loopback.get_client().received.size() == data.size() - unsent.size();
+  };
+  loopback.environment.begin_write_batch();
+  // The second write is too large for a batch.
+  ASSERT_TRUE(write_prefix(100) && write_prefix(9'000));
+  while (write_prefix(1'000)) {
+  }
+  loopback.environment.end_write_batch();
+  ASSERT_GT(unsent.size(), 1'000);
+  EXPECT_FALSE(write_prefix(100));
+  ASSERT_TRUE(loopback.run_until(
+      [&] { return has_received_all() && loopback.get_server().writable_count == 1; }));
+
+  loopback.environment.begin_write_batch();
+  ASSERT_TRUE(write_prefix(100));
+  loopback.environment.close(loopback.server_id);
+  loopback.environment.end_write_batch();
+  ASSERT_TRUE(loopback.run_until([&] { return loopback.get_client().close_reason.has_value(); }));
+  EXPECT_TRUE(loopback.get_client().received == data.substr(0, data.size() - unsent.size()));
+}
+
 TEST_P(StreamTest, CloseDeliversAcceptedBytesDespiteUnreadInput) {
   ASSERT_TRUE(loopback.connect());
   loopback.client.send(loopback.client_id, "never read");
@@ -160,6 +192,31 @@ TEST_P(StreamTest, AcceptIntervalHoldsBackFurtherClients) {
   loopback.client.connect(loopback.address, loopback.options);
   loopback.runtime->run_until({}, 100ms);
   EXPECT_EQ(loopback.server.get_opened_count(), 1);
+}
+
+TEST_P(StreamTest, PrioritizedNetworkOvertakesWaitingClientsWithoutLockingThemOut) {
+  loopback.options.source_ip_address = "127.0.0.2";
+  ASSERT_TRUE(loopback.connect());
+  const ClientNetworkId network_id = loopback.environment.get_client_network(loopback.server_id);
+  ASSERT_EQ(network_id.value, 0x7f'00'00'02);
+  loopback.environment.set_accept_interval(20ms);
+  StreamId last_client_id;
+  for (int index = 0; index < 36; ++index) {
+    loopback.options.source_ip_address = index < 30 ? "127.0.0.3" : "127.0.0.2";
+    last_client_id = loopback.client.connect(loopback.address, loopback.options);
+  }
+  loopback.environment.prioritize_network(network_id);
+  // The server's streams get the following ids, in the order in which they start.
+  const auto get_order = [&] {
+    std::string order;
+    for (StreamId id = last_client_id.next(); loopback.server.get_stream(id).is_open;
+         id = id.next()) {
+      order += loopback.environment.get_client_network(id) == network_id ? 'P' : '.';
+    }
+    return order;
+  };
+  ASSERT_TRUE(loopback.run_until([&] { return std::ranges::count(get_order(), 'P') == 6; }));
+  EXPECT_THAT(get_order(), testing::MatchesRegex("\\.{0,9}PPP\\.PPP\\.*"));
 }
 
 TEST_P(StreamTest, DistinguishesARefusalFromAFailure) {

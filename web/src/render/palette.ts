@@ -1,3 +1,5 @@
+import type { Scoreboard } from "tickarena";
+
 export const COLORS = {
   background: 0x0a101c,
   floor: 0x141f33,
@@ -6,6 +8,7 @@ export const COLORS = {
   wallEdge: 0x4d6291,
   joint: 0xdbe6fa,
   spring: 0x9be89b,
+  motor: 0xff5c4d,
   highlight: 0xffffff,
 };
 
@@ -17,6 +20,18 @@ const PARTICIPANT_COLORS = [
 
 export function getParticipantColor(participantId: number): number {
   return PARTICIPANT_COLORS[(participantId - 1) % PARTICIPANT_COLORS.length];
+}
+
+/** Returns the color of each player who has a team, by participant id. */
+export function getTeamColors(scoreboard?: Scoreboard): Map<number, number> {
+  const colors = new Map<number, number>();
+  for (const { participantId, isInherited, team } of scoreboard?.players ?? []) {
+    const color = scoreboard?.teams.find(({ name }) => name === team)?.color;
+    if (color && !isInherited) {
+      colors.set(participantId, parseInt(color.slice(1), 16));
+    }
+  }
+  return colors;
 }
 
 export function getBodyColor(bodyId: number, ownerId: number, isCircle: boolean): number {

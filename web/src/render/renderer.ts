@@ -27,7 +27,7 @@ import {
 } from "../geometry";
 import { type Atlas, createAtlas } from "./atlas";
 import { Camera } from "./camera";
-import { COLORS, getBodyColor, getParticipantColor } from "./palette";
+import { COLORS, getBodyColor, getParticipantColor, getTeamColors } from "./palette";
 import { drawPolygon, drawScenery } from "./scenery";
 import { SpriteBatch } from "./sprite_batch";
 
@@ -42,6 +42,7 @@ export interface Highlight {
 }
 
 const JOINT_WIDTH_M = 0.06;
+const GEAR_TOOTH_COUNT = 8;
 const PIVOT_SIZE_M = 0.24;
 const PIVOT_SIZE_MIN_PX = 7;
 const ROVER_RING_RADIUS_M = 0.8;
@@ -89,7 +90,7 @@ export class Renderer {
   private drawnNames: Highlight["names"];
   private scoreboard?: Scoreboard;
   /** By participant id. */
-  private readonly teamColors = new Map<number, number>();
+  private teamColors = new Map<number, number>();
   private taggedIds = new Set<number>();
 
   private constructor(
@@ -127,7 +128,11 @@ export class Renderer {
     const { width, height, center, scale } = this.camera;
     this.updateMatchColors(view.getScoreboard());
     const joints = view.getJoints();
-    const jointKey = [joints.length, joints.at(-1)?.id];
+    const jointKey = [
+      joints.length,
+      joints.at(-1)?.id,
+      joints.filter((joint) => joint.hasMotor).length,
+    ];
     const state = JSON.stringify([width, height, center, scale, highlight, jointKey]);
     const isSameState = state === this.drawnState && highlight.names === this.drawnNames;
     if (isSameState && areTablesEqual(table, this.drawnTable)) {
@@ -164,13 +169,7 @@ export class Renderer {
     }
     [this.scoreboard, this.drawnState] = [scoreboard, ""];
     this.taggedIds = new Set(scoreboard?.taggedBodies.map(({ id }) => id));
-    this.teamColors.clear();
-    for (const { participantId, isInherited, team } of scoreboard?.players ?? []) {
-      const color = scoreboard?.teams.find(({ name }) => name === team)?.color;
-      if (color && !isInherited) {
-        this.teamColors.set(participantId, parseInt(color.slice(1), 16));
-      }
-    }
+    this.teamColors = getTeamColors(scoreboard);
   }
 
   private drawBodies(view: WorldView, table: Float64Array): void {
@@ -228,7 +227,8 @@ export class Renderer {
       return;
     }
     const ends = [toWorldPoint(first, joint.anchorA), toWorldPoint(second, joint.anchorB)] as const;
-    const color = joint.kind === "spring" ? COLORS.spring : COLORS.joint;
+    const passiveColor = joint.kind === "spring" ? COLORS.spring : COLORS.joint;
+    const color = joint.hasMotor ? COLORS.motor : passiveColor;
     const width = Math.max(JOINT_WIDTH_M, 1 / this.camera.scale);
     const angle = Math.atan2(ends[1].y - ends[0].y, ends[1].x - ends[0].x);
     const pose = { ...getMidpoint(...ends), angle };
@@ -237,6 +237,13 @@ export class Renderer {
     const pivot = { ...ends[1], angle: second.angle };
     if (joint.kind === "revolute") {
       // A screw head, whose slot turns with the second body.
+      if (joint.hasMotor) {
+        // The teeth of a gear.
+        for (let index = 0; index < GEAR_TOOTH_COUNT / 2; index++) {
+          const tooth = { ...pivot, angle: pivot.angle + (2 * Math.PI * index) / GEAR_TOOTH_COUNT };
+          this.sprites.addSprite(this.atlas.line, color, tooth, 2.4 * size, size / 2.5);
+        }
+      }
       this.sprites.addSprite(this.atlas.dot, COLORS.background, pivot, 1.25 * size, 1.25 * size);
       this.sprites.addSprite(this.atlas.dot, color, pivot, size, size);
       this.sprites.addSprite(this.atlas.line, COLORS.background, pivot, 0.7 * size, size / 5);

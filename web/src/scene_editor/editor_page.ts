@@ -314,13 +314,18 @@ export async function openEditorPage(link: PageLink): Promise<void> {
     storedText ??
       (link.arenaId === undefined ? EMPTY_SCENE : await new Api(link).exportScene(link.arenaId)),
   );
+  if (link.template !== undefined) {
+    // Undo returns to the tab's scene, and a reload keeps the later edits.
+    await editor.showErrorOf(() => editor.replaceScene({ kind: link.template }));
+    history.replaceState(history.state, "", location.hash.replace(/&template=[^&]*/, ""));
+  }
   // For the browser's console and for tests.
   Object.assign(window, { arena: editor.view, camera: renderer.camera });
   const sections = [...editor.createSections(), ...createFileSection(editor, link)];
   getElement("panel").prepend(createElement("section", { id: "scene-section" }, ...sections));
   showHeading("Scene editor", "Teacher");
   showPage("arena-page");
-  showSidePanel("Tools", [], true);
+  showSidePanel("Tools", [], true, 0);
   const cameraControls = new CameraControls(renderer, editor.view);
   cameraControls.setGestureHandler(editor);
   startSteering(editor.view);

@@ -22,6 +22,8 @@ struct ApiCall {
   /// The experiment, link or other item that the path names, if `has_item`.
   uint64_t item_id = 0;
   bool has_item = false;
+  /// Of the caller; 0 for a spectator.
+  ClientNetworkId student_network_id;
   HttpRequest request;
   Responder respond;
 };

@@ -191,9 +191,15 @@ Result<Bytes> read_scene(const json& object, physics::EngineVersion engine_versi
   if (!bytes || engine_version == physics::kEngineVersion) {
     return bytes;
   }
-  return world::decode_scene(*bytes).and_then([&](world::Scene scene) {
+  return world::decode_scene(*bytes).and_then([&](world::Scene scene) -> Result<Bytes> {
     scene.engine_version = engine_version;
-    return world::validate_scene(scene).map([&] { return world::encode_scene(scene); });
+    Bytes converted = world::encode_scene(scene);
+    if (const Result<world::Scene> decoded = world::decode_scene(converted); !decoded) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "the scene needs `tickarena finalize-upgrade`; with engine_version={}, {}",
+                        engine_version, decoded.error().message);
+    }
+    return converted;
   });
 }
 
@@ -615,6 +621,18 @@ Result<Bytes> parse_action_request(ByteView body, const match::Definition* defin
       "action={:.40} is not one of pause, resume, step, reset, lock_spawning, "
       "unlock_spawning, set_permissions, start_round, end_round, adjust_score, set_team",
       *action);
+}
+
+Result<NodeId> parse_replacement_request(ByteView body) {
+  const Result<json> object = parse_object(body, {"replacement_node_id"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<uint64_t> node_id = read_integer(*object, "replacement_node_id", 0, UINT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(node_id);
+  if (*node_id == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the body must have a replacement_node_id of at least 1");
+  }
+  return NodeId{static_cast<uint32_t>(*node_id)};
 }
 
 Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,

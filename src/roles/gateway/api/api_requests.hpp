@@ -66,6 +66,8 @@ inline constexpr size_t kProgramSourceBytesMax = 128 << 10;
 [[nodiscard]] Result<pb::RoundInput> parse_input_request(ByteView body);
 [[nodiscard]] Result<uint8_t> find_team_number(const match::Definition& definition,
                                                std::string_view name);
+/// Returns the body's `replacement_node_id`.
+[[nodiscard]] Result<NodeId> parse_replacement_request(ByteView body);
 /// The body names a subject, or has a token that `authority` accepts. Its `revoked_at` is limited
 /// to `wall_time`, unless `is_restored`.
 [[nodiscard]] Result<pb::SubjectRevocation> parse_revocation_request(

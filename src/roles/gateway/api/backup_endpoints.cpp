@@ -168,8 +168,8 @@ Result<void> BackupEndpoints::restore_record(const CallPointer& call) {
   TICKARENA_RETURN_IF_ERROR(partition_id);
   run_in_background<pb::ArenaRequest>(
       environment_,
-      [body = std::move(call->request.body)] {
-        return parse_restored_record(body).map([](pb::ArenaRecord arena) {
+      [body = std::move(call->request.body), format = cluster_.get_formats().partition_format] {
+        return parse_restored_record(body, format).map([](pb::ArenaRecord arena) {
           add_former_arena_id(*arena.mutable_properties());
           pb::ArenaRequest request;
           request.mutable_restore()->set_record(arena.SerializeAsString());

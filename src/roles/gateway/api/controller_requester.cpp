@@ -30,6 +30,14 @@ void ControllerRequester::send_node_request(NodeId node_id, pb::NodeAction actio
   start_request({.send_copy = send_copy, .callback = std::move(callback), .changes_state = true});
 }
 
+void ControllerRequester::replace_controller(NodeId node_id, NodeId replacement_id,
+                                             Callback callback) {
+  start_request({.send_copy = std::bind_front(&ClusterClient::send_controller_replacement,
+                                              &cluster_, node_id, replacement_id),
+                 .callback = std::move(callback),
+                 .changes_state = true});
+}
+
 void ControllerRequester::confirm_map(Callback callback) {
   start_request({.send_copy = std::bind_front(&ClusterClient::confirm_controller, &cluster_),
                  .callback = std::move(callback)});

@@ -18,6 +18,7 @@ class ControllerRequester final : private ClusterObserver, private Poller {
 
   /// See ClusterClient. The error is kTimeout if the request may have taken effect.
   void send_node_request(NodeId node_id, pb::NodeAction action, Callback callback);
+  void replace_controller(NodeId node_id, NodeId replacement_id, Callback callback);
   /// On success, the cluster map has every revocation that was answered before this call.
   void confirm_map(Callback callback);
   /// See ClusterClient.

@@ -29,7 +29,7 @@ struct Endpoints {
         access(environment, cluster, authority, requester, replays, verification_waiter),
         matches(environment, requester, replays, verification_waiter),
         programs(environment, requester),
-        join(environment, cluster, authority),
+        join(environment, network, cluster, authority),
         experiments(environment, requester, directory, creator, replays, verification_waiter),
         imports(environment, cluster, requester, creator),
         backups(environment, cluster, requester, directory),

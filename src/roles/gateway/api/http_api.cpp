@@ -167,13 +167,17 @@ Result<void> HttpApi::lease_call(Call& call) {
   return {};
 }
 
-void HttpApi::handle_request(HttpRequest request, ApiCall::Responder respond) {
+void HttpApi::handle_request(StreamId stream_id, HttpRequest request, ApiCall::Responder respond) {
   Result<Call> authorized = authorize_request(request);
   if (!authorized) {
     respond(make_refusal(request, authorized.error()));
     return;
   }
   const auto call = std::make_shared<Call>(std::move(*authorized));
+  if (call->claims.role >= Role::kStudent) {
+    call->student_network_id = environment_.get_client_network(stream_id);
+    environment_.prioritize_network(call->student_network_id);
+  }
   call->request = std::move(request);
   call->respond = std::move(respond);
   if (const Result<void> leased = lease_call(*call); !leased) {

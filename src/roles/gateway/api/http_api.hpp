@@ -17,7 +17,7 @@ class HttpApi {
   [[nodiscard]] Result<BodyPolicy> admit_body(const HttpRequest& request,
                                               std::optional<uint64_t> body_size);
   /// Calls `respond` once, now or later.
-  void handle_request(HttpRequest request, ApiCall::Responder respond);
+  void handle_request(StreamId stream_id, HttpRequest request, ApiCall::Responder respond);
 
  private:
   struct Call : ApiCall {

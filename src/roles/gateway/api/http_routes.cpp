@@ -130,6 +130,8 @@ std::span<const ApiRoute> get_api_routes() {
        call_member<&NodeEndpoints::finalize_upgrade>},
       {"GET", "/v1/cluster/redundancy", kAdmin, kAccount,
        call_member<&NodeEndpoints::inspect_redundancy>},
+      {"POST", "/v1/nodes/{node_id}/replace-controller", kAdmin, kAccount,
+       call_member<&NodeEndpoints::replace_controller>},
       {"GET", "/v1/nodes/{node_id}/drain", kAdmin, kAccount,
        call_member<&NodeEndpoints::inspect_drain>},
       {"POST", "/v1/nodes/{node_id}/drain", kAdmin, kAccount,

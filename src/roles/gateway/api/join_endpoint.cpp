@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cluster/eviction.hpp"
+#include "cluster/router_affinity.hpp"
+#include "proto/student_network.pb.h"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 
@@ -38,6 +40,9 @@ Result<void> JoinEndpoint::join_arena(const CallPointer& call) {
   if (result.router_urls.empty()) {
     return make_error(ErrorCode::kUnavailable, "the cluster has no router");
   }
+  if (call->student_network_id != ClientNetworkId{}) {
+    announce_student(*call, result.router_urls);
+  }
   for (std::string& url : result.router_urls) {
     url += kViewPath;
   }
@@ -51,6 +56,24 @@ Result<void> JoinEndpoint::join_arena(const CallPointer& call) {
   result.token = *token;
   call->respond(api::make_join_response(result));
   return {};
+}
+
+void JoinEndpoint::announce_student(const ApiCall& call, std::span<const std::string> router_urls) {
+  const std::span first_urls =
+      router_urls.first(std::min(router_urls.size(), kFirstTierRouterCount));
+  pb::StudentNetwork message;
+  message.set_network_id(call.student_network_id.value);
+  for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
+    if (const pb::NodeDescription& router = node.description();
+        router.role() == pb::NODE_ROLE_ROUTER &&
+        std::ranges::count(first_urls, router.client_url()) > 0) {
+      message.add_router_node_ids(router.node_id());
+    }
+  }
+  if (const std::optional<NodeId> leader_id =
+          cluster_.find_leader(get_partition_id(call.arena_id))) {
+    network_.send(*leader_id, Channel::kStudentNetwork, message);
+  }
 }
 
 std::vector<std::string> JoinEndpoint::select_command_urls(ArenaId arena_id) {

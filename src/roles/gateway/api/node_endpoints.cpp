@@ -1,6 +1,7 @@
 #include "roles/gateway/api/node_endpoints.hpp"
 
 #include "cluster/cluster_health.hpp"
+#include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
@@ -84,6 +85,17 @@ Result<void> NodeEndpoints::cancel_drain(const CallPointer& call) {
 
 Result<void> NodeEndpoints::remove_node(const CallPointer& call) {
   return submit_node_request(call, pb::NODE_ACTION_REMOVE);
+}
+
+Result<void> NodeEndpoints::replace_controller(const CallPointer& call) {
+  const Result<NodeId> node_id = parse_node_id(call->item_id);
+  TICKARENA_RETURN_IF_ERROR(node_id);
+  const Result<NodeId> replacement_id = api::parse_replacement_request(call->request.body);
+  TICKARENA_RETURN_IF_ERROR(replacement_id);
+  controller_.replace_controller(*node_id, *replacement_id, [call](const Result<void>& result) {
+    call->respond(result.map([] { return HttpResponse{.status = 204}; }));
+  });
+  return {};
 }
 
 Result<void> NodeEndpoints::finalize_upgrade(const CallPointer& call) {

@@ -6,7 +6,7 @@
 
 namespace tickarena {
 
-/// Describes the cluster, and drains and removes nodes.
+/// Describes the cluster, and drains, replaces and removes nodes.
 class NodeEndpoints {
  public:
   NodeEndpoints(ClusterClient& cluster, ControllerRequester& controller)
@@ -18,6 +18,7 @@ class NodeEndpoints {
   Result<void> start_drain(const CallPointer& call);
   Result<void> cancel_drain(const CallPointer& call);
   Result<void> remove_node(const CallPointer& call);
+  Result<void> replace_controller(const CallPointer& call);
   Result<void> finalize_upgrade(const CallPointer& call);
 
  private:

@@ -88,6 +88,30 @@ ArenaId get_arena_id(const pb::ArenaRequest& request) {
   }
 }
 
+/// Returns the newest engine version that a restore or an import names.
+uint32_t find_newest_engine_version(const pb::ControlRecord& record) {
+  uint32_t version = std::max(record.restored_record().properties().engine_version(),
+                              record.uploaded_blob().engine_version());
+  for (const auto* upgrades :
+       {&record.restored_record().engine_upgrades(), &record.uploaded_blob().engine_upgrades()}) {
+    for (const pb::EngineUpgrade& upgrade : *upgrades) {
+      version = std::max(version, upgrade.previous_version());
+    }
+  }
+  return version;
+}
+
+/// Until an upgrade is finalized, the earlier release must be able to run every arena.
+Result<void> check_engine_version(const pb::ControlRecord& record, uint32_t version_max) {
+  if (const uint32_t version = find_newest_engine_version(record); version > version_max) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the data has engine_version={}, and the cluster has {}; upgrade all nodes, "
+                      "and run `tickarena finalize-upgrade`",
+                      version, version_max);
+  }
+  return {};
+}
+
 /// Translates a request that changes the replicated state.
 Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::ControlRecord& record) {
   record.set_arena_id(get_arena_id(request).value);
@@ -297,6 +321,8 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   pb::SequencerEntry entry;
   context_.set_entry_header(entry);
   TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
+  TICKARENA_RETURN_IF_ERROR(
+      check_engine_version(entry.records(0), context_.node.cluster.get_formats().engine_version));
   TICKARENA_RETURN_IF_ERROR(check_import_quota(context_.state, entry.records(0).restored_record()));
   set_record_times(*entry.mutable_records(0));
   entry.set_deadline_ns(to_nanoseconds(context_.node.environment.get_time()));

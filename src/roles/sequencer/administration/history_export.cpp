@@ -106,10 +106,11 @@ void ArenaService::read_stored_data(const pb::ReadStoredDataRequest& request,
   const ArenaTable& table = context_.state.get_table();
   pb::ArenaRecord trailer;
   *trailer.mutable_lineage_position() = table.get_lineage().get_position();
-  const auto serialize_record = [trailer](pb::ArenaRecord record) {
+  const auto serialize_record = [trailer,
+                                 format = context_.get_record_format()](pb::ArenaRecord record) {
     // A backup has every blob itself.
     record.clear_packs();
-    return serialize_arena_record(record) + trailer.SerializeAsString();
+    return serialize_arena_record(record, format) + trailer.SerializeAsString();
   };
   if (request.log_generation() != raft::get_generation(context_.term)) {
     responder.send(make_error(ErrorCode::kConflict,

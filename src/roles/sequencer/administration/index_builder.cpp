@@ -59,7 +59,15 @@ void IndexBuilder::select_phase() {
   } else if (std::ranges::all_of(cluster.get_map().partitions(), is_available)) {
     // Until this holds, the earlier homes keep serving the owners of an added partition.
     range_.set_partition_count(get_map_partition_count());
-    begin_pass(Phase::kAnnouncing);
+    if (own_partition->is_first() && raft::get_generation(context_.term) == 0 &&
+        context_.state.get_directory().get_header().fence_count() == 0) {
+      // No other partition can hold an arena of this home. The scan's fence makes this case unique.
+      record_coverage("directory.first_home");
+      phase_ = Phase::kScanning;
+      queued_sources_.push_back({.partition_id = context_.partition_id, .needs_fence = true});
+    } else {
+      begin_pass(Phase::kAnnouncing);
+    }
   }
 }
 

@@ -7,7 +7,6 @@
 #include "history/records/access_records.hpp"
 #include "history/records/history_chunk.hpp"
 #include "history/records/session_records.hpp"
-#include "roles/sequencer/leadership/tick_schedule.hpp"
 #include "roles/sequencer/state/history_reader.hpp"
 #include "simulation/formats/command.hpp"
 
@@ -196,8 +195,7 @@ void ArenaSessions::confirm_connection(SessionConnection& connection,
   opened.set_tick(get_committed_tick(arena_).value);
   const Instant now = context_.node.environment.get_time();
   connection.opened_at = connection.twin != nullptr ? connection.twin->opened_at : now;
-  opened.set_tick_deadline_ns(
-      to_nanoseconds(get_next_tick_deadline(context_.partition_id, now, now)));
+  opened.set_tick_deadline_ns(to_nanoseconds(context_.get_next_deadline(now, now)));
   opened.mutable_saved_commands()->Add(outcomes.begin(), outcomes.end());
   if (const std::optional<Error> error = std::exchange(connection.admission_error, {})) {
     context_.node.connections.close(connection, *error);

@@ -16,10 +16,14 @@ namespace tickarena {
 }
 
 /// Covers one replica's world, its frames and the copy for a checkpoint.
-[[nodiscard]] inline uint32_t get_expected_memory_kib(const pb::ArenaRecord& arena) {
+[[nodiscard]] inline uint32_t get_expected_memory_kib(uint32_t body_count) {
   constexpr uint32_t kEmptyReplicaKib = 128;
   constexpr uint32_t kBodyCountMax = 8'192;
-  return kEmptyReplicaKib + std::min(arena.properties().scene_cost().body_count(), kBodyCountMax);
+  return kEmptyReplicaKib + std::min(body_count, kBodyCountMax);
+}
+
+[[nodiscard]] inline uint32_t get_expected_memory_kib(const pb::ArenaRecord& arena) {
+  return get_expected_memory_kib(arena.properties().scene_cost().body_count());
 }
 
 }  // namespace tickarena

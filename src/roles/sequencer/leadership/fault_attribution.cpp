@@ -5,7 +5,9 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "history/records/history_chunk.hpp"
 #include "history/records/suspension_reason.hpp"
+#include "roles/sequencer/leadership/expected_cost.hpp"
 
 namespace tickarena {
 namespace {
@@ -14,6 +16,11 @@ namespace {
 constexpr int kSuspensionTrialCrashCount = 3;
 /// Ends the trials of several arenas whose crashes each look like an outage to the others.
 constexpr int kSuspensionCrashCount = 6 * limits::kReplicaCount;
+/// A process that exceeds its memory exits at any point, so no notice names the cause. An arena of
+/// kLargeArenaMemoryKib is suspended after this many interruptions, and a smaller one after
+/// proportionally more. The largest thus stop first, whichever leaders they have.
+constexpr uint32_t kSuspensionInterruptionCount = 6;
+constexpr uint32_t kLargeArenaMemoryKib = 5'000;
 
 }  // namespace
 
@@ -60,9 +67,16 @@ void FaultAttribution::record_scene_failure(NodeId node_id, std::string descript
 void FaultAttribution::record_isolated_run(NodeId node_id, const pb::IsolatedRunNotice& notice) {
   if (notice.is_finished()) {
     isolated_runs_.erase(node_id);
+    loaded_replica_ids_[node_id] = {notice.replica_id()};
   } else {
     isolated_runs_[node_id] = {notice.replica_id()};
   }
+}
+
+void FaultAttribution::record_body_count(NodeId node_id, ReplicaId replica_id,
+                                         uint32_t body_count) {
+  loaded_replica_ids_[node_id] = replica_id;
+  body_count_ = body_count;
 }
 
 void FaultAttribution::record_disconnection(NodeId node_id, CloseReason reason,
@@ -71,6 +85,7 @@ void FaultAttribution::record_disconnection(NodeId node_id, CloseReason reason,
   if (reason != CloseReason::kClosedByPeer) {
     return;
   }
+  record_interruption(node_id, monitor);
   // A crash can lose its notice, and every failed retry must lengthen the delay of the next.
   const bool ends_retry =
       arena_.is_suspended() &&
@@ -88,6 +103,31 @@ void FaultAttribution::record_disconnection(NodeId node_id, CloseReason reason,
              std::ranges::count(simulators_.get_node_ids(), node_id) != 0) {
     trial_crash_count_ = 0;
   }
+}
+
+void FaultAttribution::record_interruption(NodeId node_id, const ReplicaMonitor& monitor) {
+  const auto loaded = loaded_replica_ids_.extract(node_id);
+  // The exits of one set of replicas count once.
+  if (!loaded || loaded.mapped() <= interrupted_replica_id_ || arena_.is_suspended() ||
+      !monitor.has_replica(node_id, loaded.mapped()) || monitor.has_quorum_without(node_id)) {
+    return;
+  }
+  const Tick tick = get_verified_tick(arena_);
+  if (tick.value >= interrupted_tick_.value + kSuspensionResetTickCount) {
+    interrupted_memory_kib_ = 0;
+  }
+  interrupted_tick_ = tick;
+  interrupted_replica_id_ = {arena_.last_replica_id()};
+  // A trial has one replica, so it can pass although three do not fit.
+  const bool follows_trial = arena_.suspension_count() != 0 &&
+                             tick.value < arena_.suspect_tick() + kSuspensionResetTickCount;
+  interrupted_memory_kib_ += (follows_trial ? kSuspensionInterruptionCount : 1) *
+                             std::min(get_expected_memory_kib(body_count_), kLargeArenaMemoryKib);
+}
+
+void FaultAttribution::clear_exit_counts() {
+  clear_crash_counts();
+  interrupted_memory_kib_ = 0;
 }
 
 void FaultAttribution::clear_crash_counts() {
@@ -117,6 +157,10 @@ std::optional<std::string> FaultAttribution::find_suspension_reason(Tick verifie
   if (crash_count_ >= (arena_.is_suspended() ? 1 : kSuspensionCrashCount) ||
       trial_crash_count_ >= kSuspensionTrialCrashCount) {
     return fmt::format("its ticks after {} {}", verified_tick, kCrashReasonSuffix);
+  }
+  if (interrupted_memory_kib_ >= kSuspensionInterruptionCount * kLargeArenaMemoryKib) {
+    record_coverage("sequencer.memory_suspension");
+    return fmt::format("the memory of its {} bodies may have {}", body_count_, kCrashReasonSuffix);
   }
   return std::nullopt;
 }

@@ -28,16 +28,19 @@ class FaultAttribution {
   void record_progress(std::span<const MonitoredReplica> replicas, bool is_suspect, Instant now);
   void record_scene_failure(NodeId node_id, std::string description);
   void record_isolated_run(NodeId node_id, const pb::IsolatedRunNotice& notice);
+  /// See pb::HashReport::body_count.
+  void record_body_count(NodeId node_id, ReplicaId replica_id, uint32_t body_count);
   void record_disconnection(NodeId node_id, CloseReason reason, const ReplicaMonitor& monitor);
-  void clear_crash_counts();
+  /// Call it when the arena hibernates or is suspended.
+  void clear_exit_counts();
 
   /// Returns true if one replica alone is to try the suspect ticks, before others are placed.
   [[nodiscard]] bool needs_trial() const;
   /// Returns the simulator of a failed rebuild whose cause is still unknown.
   [[nodiscard]] std::optional<NodeId> find_suspected_simulator() const;
   /// Returns why the arena must be suspended: simulators repeatedly exited while they ran only its
-  /// suspect ticks, or rebuilds on two simulators did not reproduce the same logged hash or could
-  /// not load the scene.
+  /// suspect ticks or held its large world, or rebuilds on two simulators did not reproduce the
+  /// same logged hash or could not load the scene.
   [[nodiscard]] std::optional<std::string> find_suspension_reason(Tick verified_tick) const;
 
  private:
@@ -48,6 +51,10 @@ class FaultAttribution {
     Tick tick;
   };
 
+  /// Counts the exit of `node_id` toward the arena's memory, if that exit stops the arena.
+  void record_interruption(NodeId node_id, const ReplicaMonitor& monitor);
+  void clear_crash_counts();
+
   SimulatorDirectory& simulators_;
   const pb::ArenaRecord& arena_;
   /// The replicas that are between the two notices of an isolated run.
@@ -55,6 +62,15 @@ class FaultAttribution {
   int crash_count_ = 0;
   /// The crashes of trial replicas since a simulator last exited for another reason.
   int trial_crash_count_ = 0;
+  /// The newest replica that each simulator is known to have loaded.
+  std::map<NodeId, ReplicaId> loaded_replica_ids_;
+  /// As last reported, or else of the scene.
+  uint32_t body_count_ = arena_.properties().scene_cost().body_count();
+  /// The arena's memory, summed over interruptions in close succession.
+  uint32_t interrupted_memory_kib_ = 0;
+  /// The verified tick and the newest replica at the last interruption.
+  Tick interrupted_tick_;
+  ReplicaId interrupted_replica_id_;
   std::map<NodeId, std::string> scene_failures_;
   /// The newest one. It counts against its simulator once a later rebuild succeeds or fails at
   /// another tick.

@@ -14,9 +14,11 @@
 #include "roles/sequencer/leadership/admission_queue.hpp"
 #include "roles/sequencer/leadership/connection_table.hpp"
 #include "roles/sequencer/leadership/outbox.hpp"
+#include "roles/sequencer/leadership/phase_planner.hpp"
 #include "roles/sequencer/leadership/router_outage_tracker.hpp"
 #include "roles/sequencer/leadership/sequencer_options.hpp"
 #include "roles/sequencer/leadership/simulator_directory.hpp"
+#include "roles/sequencer/leadership/tick_schedule.hpp"
 #include "roles/sequencer/state/partition_state.hpp"
 #include "roles/sequencer/storage/partition_blobs.hpp"
 
@@ -36,6 +38,7 @@ struct NodeContext {
   AdmissionQueue admissions;
   ArenaRequester requester{environment, network, cluster};
   DirectoryClient directory{cluster, requester};
+  PhasePlanner phases;
   /// No partition that this node leads closes a tick earlier.
   Instant next_tick_deadline = kNever;
   /// No arena that still has two replicas gets a replacement from this node earlier.
@@ -75,10 +78,20 @@ struct LeaderContext {
     return state.get_table().get_served_generation({raft::get_generation(term)});
   }
 
+  /// Returns the tick deadline that follows `deadline`, which was handled at `now`.
+  [[nodiscard]] Instant get_next_deadline(Instant deadline, Instant now) const {
+    return get_next_tick_deadline(node.phases.get_phase_id(partition_id), deadline, now);
+  }
+
   /// Returns the current time if `suspension_times` lacks `arena_id`.
   [[nodiscard]] Instant get_suspension_time(ArenaId arena_id) const {
     const auto entry = suspension_times.find(arena_id);
     return entry != suspension_times.end() ? entry->second : node.environment.get_time();
+  }
+
+  /// Returns the format of a record that leaves the log, which a rolled back release must read.
+  [[nodiscard]] uint32_t get_record_format() const {
+    return std::min(node.cluster.get_formats().partition_format, kPartitionFormatVersion);
   }
 
   void set_entry_header(pb::SequencerEntry& entry) const {

@@ -44,6 +44,19 @@ constexpr Duration kTrialDelayMin = 4s;
 constexpr uint32_t kTrialDelayDoublingCountMax = 6;
 /// After more suspensions, an arena gets a trial only while it is used.
 constexpr uint32_t kUnattendedSuspensionCountMax = 4;
+/// After more suspensions, delays are shortened at random, by up to half. Arenas that exceeded the
+/// memory together then return one by one, and those that fit stay.
+constexpr uint32_t kExactTrialDelayCountMax = 4;
+
+Duration get_trial_delay(ArenaId arena_id, uint32_t suspension_count) {
+  const uint32_t doubling_count =
+      std::clamp(suspension_count, 1U, kTrialDelayDoublingCountMax + 1) - 1;
+  const Duration delay = kTrialDelayMin * (1 << doubling_count);
+  if (suspension_count <= kExactTrialDelayCountMax) {
+    return delay;
+  }
+  return Random(mix_bits(arena_id.value) + suspension_count).draw_duration(delay / 2, delay);
+}
 
 }  // namespace
 
@@ -196,10 +209,11 @@ void LiveArena::supervise(Instant now) {
 }
 
 bool LiveArena::is_trial_due(Instant now) const {
-  const uint32_t doubling_count =
-      std::clamp(arena_.suspension_count(), 1U, kTrialDelayDoublingCountMax + 1) - 1;
+  // All members learn the time of the next suspension, so a restart costs one early trial.
+  const uint32_t suspension_count =
+      context_.suspension_times.contains({arena_.arena_id()}) ? arena_.suspension_count() : 1;
   return is_suspended_for_crashes(arena_) &&
-         now >= stopped_at_ + kTrialDelayMin * (1 << doubling_count);
+         now >= stopped_at_ + get_trial_delay({arena_.arena_id()}, suspension_count);
 }
 
 bool LiveArena::is_waiting_for_capacity() const {
@@ -277,7 +291,7 @@ void LiveArena::on_replicas_changed() {
     // A suspension closes the ticks of scheduled commands.
     closed_tick_ = get_committed_tick(arena_);
     stopped_at_ = context_.node.environment.get_time();
-    supervisor_.get_fault_attribution().clear_crash_counts();
+    supervisor_.get_fault_attribution().clear_exit_counts();
   }
   pending_change_ = PendingChange::kNone;
   supervisor_.update_replicas(context_.node.environment.get_time());
@@ -287,6 +301,10 @@ void LiveArena::on_replicas_changed() {
 void LiveArena::handle_hash_report(NodeId node_id, const pb::HashReport& report) {
   if (!is_from_replica(node_id, report)) {
     return;
+  }
+  if (report.body_count() != 0) {
+    supervisor_.get_fault_attribution().record_body_count(node_id, {report.replica_id()},
+                                                          report.body_count());
   }
   const Tick previous_tick = verifier_.get_verified_tick();
   verifier_.add_report(report, get_committed_tick(arena_));

@@ -54,6 +54,8 @@ class LiveArena {
   /// Ends all sessions and watches of the arena, which is being deleted.
   void close();
 
+  /// Returns the replicas' computation per tick, or 0 if unknown.
+  [[nodiscard]] Duration get_tick_cost() const { return tick_cost_; }
   [[nodiscard]] const pb::ArenaRecord& get_record() const { return arena_; }
   [[nodiscard]] ArenaSessions& get_sessions() { return sessions_; }
   [[nodiscard]] const ArenaSessions& get_sessions() const { return sessions_; }

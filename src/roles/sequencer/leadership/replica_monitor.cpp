@@ -127,6 +127,13 @@ bool ReplicaMonitor::is_quorum_disconnected() const {
          }) < kReplicaQuorumSize;
 }
 
+bool ReplicaMonitor::has_quorum_without(NodeId node_id) const {
+  return std::ranges::count_if(replicas_, [&](const MonitoredReplica& replica) {
+           return replica.node_id != node_id && replica.has_caught_up &&
+                  network_.get_incarnation(replica.node_id) == replica.incarnation;
+         }) >= kReplicaQuorumSize;
+}
+
 bool ReplicaMonitor::is_current(const MonitoredReplica& replica) const {
   return replica.reported_tick.value != 0 &&
          replica.reported_tick.value + kCurrentLagTickCountMax >=

@@ -66,6 +66,8 @@ class ReplicaMonitor {
   /// Counts the replicas whose process is disconnected or has ended.
   [[nodiscard]] int count_lost_replicas() const;
   [[nodiscard]] bool is_quorum_disconnected() const;
+  /// Returns true if two replicas that have caught up remain without the one on `node_id`.
+  [[nodiscard]] bool has_quorum_without(NodeId node_id) const;
   /// Returns true if `replica` can stand in for another without delaying a frame.
   [[nodiscard]] bool is_current(const MonitoredReplica& replica) const;
 

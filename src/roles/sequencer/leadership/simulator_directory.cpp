@@ -28,6 +28,7 @@ constexpr double kDistancePenalty = 0.15;
 constexpr double kReportWeight = 0.25;
 /// Exceeds the time in which a router opens its link or tunnel to a simulator.
 constexpr Duration kRouterLinkTimeout = 3s;
+constexpr Duration kRouterReportLifetime = 1s;
 
 /// Bounds the rebuilds that one sequencer's moves cause; a further move waits.
 constexpr long kMoveCountMax = 32;
@@ -78,31 +79,51 @@ void SimulatorDirectory::update(Instant now) {
   update_reachability(now);
 }
 
+void SimulatorDirectory::record_router_links(NodeId router_id, const pb::RouterLinks& links,
+                                             Instant now) {
+  router_reports_[router_id] = {links, now};
+  if (!cluster_.is_map_current()) {
+    update_reachability(now);
+  }
+}
+
 void SimulatorDirectory::update_reachability(Instant now) {
+  std::erase_if(router_reports_, [&](const auto& entry) {
+    return now - entry.second.received_at > kRouterReportLifetime;
+  });
+  const bool is_map_current = cluster_.is_map_current();
   router_ids_.clear();
+  size_t report_count = 0;
   std::map<NodeId, size_t> unlinked_router_counts;
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
-    if (is_serving_router(cluster_.get_map(), node)) {
-      router_ids_.push_back({node.description().node_id()});
-      for (const uint32_t node_id : node.load().unlinked_node_ids()) {
+    if (!is_serving_router(cluster_.get_map(), node)) {
+      continue;
+    }
+    router_ids_.push_back({node.description().node_id()});
+    const auto report = router_reports_.find(router_ids_.back());
+    if (is_map_current || report != router_reports_.end()) {
+      ++report_count;
+      for (const uint32_t node_id : is_map_current ? node.load().unlinked_node_ids()
+                                                   : report->second.links.unlinked_node_ids()) {
         ++unlinked_router_counts[{node_id}];
       }
     }
   }
   // No report shows that a cut has ended.
-  if (router_ids_.empty()) {
+  if (report_count == 0) {
     return;
   }
   // With a sparse map, only the few routers that need a simulator report it.
   const size_t router_count =
-      cluster_.get_map().is_sparse() ? std::min<size_t>(router_ids_.size(), 2) : router_ids_.size();
+      cluster_.get_map().is_sparse() ? std::min<size_t>(report_count, 2) : report_count;
   unreachable_ids_.clear();
   int linked_count = 0;
   for (auto& [node_id, simulator] : simulators_) {
     const auto count = unlinked_router_counts.find(node_id);
     if (count == unlinked_router_counts.end() || count->second < router_count) {
       simulator.unlinked_at.reset();
-      linked_count += cluster_.find_node(node_id)->is_alive() ? 1 : 0;
+      const pb::NodeEntry* node = cluster_.find_node(node_id);
+      linked_count += node != nullptr && node->is_alive() ? 1 : 0;
     } else if (!simulator.unlinked_at) {
       simulator.unlinked_at = now;
     } else if (now - *simulator.unlinked_at >= kRouterLinkTimeout) {
@@ -119,8 +140,8 @@ bool SimulatorDirectory::is_unreachable(NodeId node_id) const {
   const auto has_direct_link = [&](NodeId peer_id) {
     return network_.is_responsive(peer_id) && !network_.is_relayed(peer_id);
   };
-  // Without the controller, no map reports the end of a cut. It has ended if this node can relay
-  // between `node_id` and a router.
+  // Without the controller, only the routers of this node's arenas report the end of a cut. It has
+  // also ended if this node can relay between `node_id` and a router.
   return unreachable_ids_.contains(node_id) &&
          (cluster_.find_leader(kControllerPartitionId) || !has_direct_link(node_id) ||
           std::ranges::none_of(router_ids_, has_direct_link));

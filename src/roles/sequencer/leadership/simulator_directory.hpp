@@ -10,6 +10,7 @@
 
 #include "base/random.hpp"
 #include "cluster/cluster_client.hpp"
+#include "proto/watch.pb.h"
 
 namespace tickarena {
 
@@ -37,6 +38,8 @@ class SimulatorDirectory {
 
   /// Reads the cluster's current map.
   void update(Instant now);
+  /// Such reports replace the routers' entries in a map that is not current.
+  void record_router_links(NodeId router_id, const pb::RouterLinks& links, Instant now);
   [[nodiscard]] std::vector<NodeId> get_node_ids() const;
   /// Returns true if a simulator that satisfies `request` has room for the replica that `lost_id`
   /// hosted, or shares that node's cores.
@@ -45,7 +48,7 @@ class SimulatorDirectory {
   [[nodiscard]] bool is_evicted(NodeId node_id) const;
   /// Returns a simulator for a replica that leaves an evicted one, if a healthy one has room.
   [[nodiscard]] std::optional<NodeId> find_eviction_target(const Request& request, Instant now);
-  /// Returns true if the maps show that no router reaches `node_id`, while routers reach two other
+  /// Returns true if the routers report that none reaches `node_id`, while they reach two other
   /// simulators. An arena with two replicas on such nodes delivers no frames.
   [[nodiscard]] bool is_unreachable(NodeId node_id) const;
 
@@ -83,6 +86,11 @@ class SimulatorDirectory {
     std::optional<Instant> unlinked_at;
   };
 
+  struct RouterReport {
+    pb::RouterLinks links;
+    Instant received_at;
+  };
+
   void update_reachability(Instant now);
   /// Returns true if `simulator` and one of `request.occupied_node_ids` are both unreachable.
   [[nodiscard]] bool prevents_frames(const Simulator& simulator, const Request& request) const;
@@ -102,6 +110,7 @@ class SimulatorDirectory {
   std::map<NodeId, Simulator> simulators_;
   /// The routers whose reports determine `unreachable_ids_`.
   std::vector<NodeId> router_ids_;
+  std::map<NodeId, RouterReport> router_reports_;
   std::set<NodeId> unreachable_ids_;
   MoveSlot move_slots_ = std::make_shared<bool>();
 };

@@ -7,6 +7,7 @@ namespace tickarena {
 
 /// Partitions are spread over this many phases of the tick period: one for each partition of a
 /// sequencer. With fewer, a tick waits behind a larger batch at every hop (journal/school-day.md).
+/// PhasePlanner lets light partitions share one.
 inline constexpr uint32_t kTickPhaseCount = 12;
 
 /// Returns the tick deadline of `partition_id` that follows `deadline`, which was handled at `now`.

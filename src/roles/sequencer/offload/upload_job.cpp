@@ -47,7 +47,8 @@ void UploadJob::read_next_blob() {
   if (has_read_all && draft_->frames.empty() && (!draft_->record || draft_->commit.has_record())) {
     commit_packs(/*is_abandoned=*/false);
   } else if (has_read_all || draft_->size_bytes >= context_.node.options.offload.pack_bytes) {
-    seal_pack();
+    context_.blobs.get_pack_store().get_upload_pacer().schedule_upload(
+        draft_->size_bytes, guard_callback([this] { seal_pack(); }));
   } else {
     const std::string& name = names_[next_name_index_++];
     context_.blobs.read_frame(name, guard_callback([this, name](Result<Bytes> frame) {
@@ -76,9 +77,8 @@ void UploadJob::seal_pack() {
   draft_->intent.set_upload_id(environment.generate_random());
   environment.run_task(
       TaskQueue::kBackground, environment.get_time() + kSealDelay,
-      [draft = draft_, is_last = next_name_index_ == names_.size()] {
-        build_object(*draft, is_last);
-      },
+      [draft = draft_, is_last = next_name_index_ == names_.size(),
+       format = context_.get_record_format()] { build_object(*draft, is_last, format); },
       guard_callback([this] {
         pb::PackChange change;
         *change.mutable_intent() = draft_->intent;
@@ -86,7 +86,7 @@ void UploadJob::seal_pack() {
       }));
 }
 
-void UploadJob::build_object(Draft& draft, bool is_last) {
+void UploadJob::build_object(Draft& draft, bool is_last, uint32_t record_format) {
   pb::Pack empty_pack;
   empty_pack.set_origin_index(draft.intent.origin_index());
   empty_pack.set_upload_id(draft.intent.upload_id());
@@ -102,7 +102,7 @@ void UploadJob::build_object(Draft& draft, bool is_last) {
   if (is_last && draft.record) {
     draft.record->mutable_packs()->MergeFrom(draft.commit.packs());
     draft.record->set_archival_count(draft.record->archival_count() + 1);
-    const Bytes frame = compress_blob(serialize_arena_record(*draft.record));
+    const Bytes frame = compress_blob(serialize_arena_record(*draft.record, record_format));
     add_pack_entry(*draft.commit.mutable_record() = empty_pack,
                    make_blob_id(BlobKind::kRecord, draft.record->archival_count()), content.size(),
                    frame);

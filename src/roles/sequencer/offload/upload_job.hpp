@@ -46,7 +46,7 @@ class UploadJob {
   void read_next_blob();
   void add_blob(const std::string& name, Result<Bytes> frame);
   void seal_pack();
-  static void build_object(Draft& draft, bool is_last);
+  static void build_object(Draft& draft, bool is_last, uint32_t record_format);
   void upload_pack();
   void commit_packs(bool is_abandoned);
 

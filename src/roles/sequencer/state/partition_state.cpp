@@ -11,6 +11,7 @@
 #include "history/records/history_chunk.hpp"
 #include "history/records/session_records.hpp"
 #include "history/records/stored_blobs.hpp"
+#include "history/records/suspension_reason.hpp"
 #include "roles/sequencer/state/arena_packs.hpp"
 
 namespace tickarena {
@@ -22,8 +23,6 @@ constexpr int kCheckpointCountMax = 2;
 constexpr uint64_t kKeptCheckpointInterval = 8;
 /// A further fence replaces the oldest one.
 constexpr int kFenceCountMax = 8;
-/// This many verified ticks separate two losses of a replica majority into unrelated outages.
-constexpr uint64_t kSuspensionResetTickCount = 10 * kTicksPerSecond;
 
 void change_replicas(pb::ArenaRecord& arena, const pb::ReplicaChange& change) {
   auto& replicas = *arena.mutable_replicas();

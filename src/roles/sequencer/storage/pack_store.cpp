@@ -16,6 +16,9 @@ constexpr size_t kCacheBytesMax = size_t{64} << 20;
 constexpr size_t kCacheEntryOverheadBytes = 512;
 /// Of distinct blobs. A further read fails with kUnavailable.
 constexpr size_t kRunningReadCountMax = 1024;
+/// A pack ends with its arena's record and newest blobs, which are read first. So a read that ends
+/// within this many bytes also fetches what precedes it, which saves a request for each such blob.
+constexpr size_t kPrefixBytesMax = size_t{256} << 10;
 constexpr size_t kReadAttemptCount = 3;
 constexpr Duration kProblemRetention = 60s;
 constexpr Duration kProblemLogInterval = 10s;
@@ -28,9 +31,8 @@ void PackStore::read_blob(const StoredBlob& blob, ObjectStore::ReadCallback on_r
       on_read(std::move(frame));
     });
   };
-  if (const auto cached = cache_index_.find(blob); cached != cache_index_.end()) {
-    cache_entries_.splice(cache_entries_.begin(), cache_entries_, cached->second);
-    respond(cached->second->second);
+  if (std::optional<Bytes> frame = find_cached_frame(blob)) {
+    respond(std::move(*frame));
   } else if (store_ == nullptr) {
     const auto error = make_store_error(
         ErrorCode::kUnavailable,
@@ -48,42 +50,88 @@ void PackStore::read_blob(const StoredBlob& blob, ObjectStore::ReadCallback on_r
   }
 }
 
-void PackStore::read_with_digest(const ObjectRange& range, bool is_urgent, DigestCallback on_read) {
-  store_->read_range(range, is_urgent, [this, on_read = std::move(on_read)](Result<Bytes> content) {
-    if (!content) {
-      on_read(std::move(content), 0);
-      return;
-    }
-    const auto result = std::make_shared<std::pair<Bytes, uint64_t>>(std::move(*content), 0);
-    environment_.run_task(
-        TaskQueue::kBackground, environment_.get_time(),
-        [result] { result->second = hash_bytes(result->first); },
-        [result, on_read] { on_read(std::move(result->first), result->second); });
-  });
+std::optional<Bytes> PackStore::find_cached_frame(const StoredBlob& blob) {
+  if (const auto cached = cache_index_.find(blob); cached != cache_index_.end()) {
+    cache_entries_.splice(cache_entries_.begin(), cache_entries_, cached->second);
+    return cached->second->second;
+  }
+  const auto prefix = cache_index_.find({.range = {blob.range.key}});
+  if (prefix == cache_index_.end() ||
+      prefix->second->second.size() < blob.range.offset + blob.range.size) {
+    return std::nullopt;
+  }
+  Bytes frame = prefix->second->second.substr(blob.range.offset, blob.range.size);
+  return hash_bytes(frame) == blob.digest ? std::optional(std::move(frame)) : std::nullopt;
+}
+
+void PackStore::add_to_cache(const StoredBlob& blob, Bytes content) {
+  const auto erase_entry = [this](CacheEntries::iterator entry) {
+    cache_bytes_ -= entry->second.size() + kCacheEntryOverheadBytes;
+    cache_index_.erase(entry->first);
+    cache_entries_.erase(entry);
+  };
+  if (const auto cached = cache_index_.find(blob); cached != cache_index_.end()) {
+    erase_entry(cached->second);
+  }
+  cache_bytes_ += content.size() + kCacheEntryOverheadBytes;
+  cache_entries_.emplace_front(blob, std::move(content));
+  cache_index_[blob] = cache_entries_.begin();
+  while (cache_bytes_ > kCacheBytesMax) {
+    erase_entry(std::prev(cache_entries_.end()));
+  }
+}
+
+void PackStore::read_with_digest(const ObjectRange& range, size_t skipped_bytes, bool is_urgent,
+                                 DigestCallback on_read) {
+  store_->read_range(
+      range, is_urgent, [this, skipped_bytes, on_read = std::move(on_read)](Result<Bytes> content) {
+        if (!content) {
+          on_read(std::move(content), 0);
+          return;
+        }
+        const auto result = std::make_shared<std::pair<Bytes, uint64_t>>(std::move(*content), 0);
+        environment_.run_task(
+            TaskQueue::kBackground, environment_.get_time(),
+            [result, skipped_bytes] {
+              const ByteView bytes = result->first;
+              result->second = hash_bytes(bytes.substr(std::min(skipped_bytes, bytes.size())));
+            },
+            [result, on_read] { on_read(std::move(result->first), result->second); });
+      });
 }
 
 void PackStore::attempt_read(const StoredBlob& blob) {
-  read_with_digest(blob.range, true, [this, blob](Result<Bytes> frame, uint64_t digest) {
-    if (!frame && frame.error().code == ErrorCode::kNotFound) {
-      frame.error().code = ErrorCode::kCorruptData;
-    }
-    if (!frame || digest == blob.digest) {
-      finish_read(blob, std::move(frame));
-      return;
-    }
-    record_coverage("store.wrong_bytes");
-    std::vector<uint64_t>& digests = reads_.at(blob).wrong_digests;
-    digests.push_back(digest);
-    if (digests.size() < kReadAttemptCount) {
-      attempt_read(blob);
-      return;
-    }
-    // Bytes that vary between attempts were damaged in transit.
-    const bool is_stable = std::cmp_equal(std::ranges::count(digests, digest), digests.size());
-    finish_read(blob, make_store_error(
-                          is_stable ? ErrorCode::kCorruptData : ErrorCode::kUnavailable,
-                          "{} has wrong bytes at offset={}", blob.range.key, blob.range.offset));
-  });
+  const uint64_t end_offset = blob.range.offset + blob.range.size;
+  const size_t prefix_bytes = end_offset <= kPrefixBytesMax ? blob.range.offset : 0;
+  const ObjectRange range{blob.range.key, blob.range.offset - prefix_bytes,
+                          blob.range.size + prefix_bytes};
+  read_with_digest(
+      range, prefix_bytes, true, [this, blob, prefix_bytes](Result<Bytes> frame, uint64_t digest) {
+        if (frame && digest == blob.digest && prefix_bytes != 0) {
+          add_to_cache({.range = {blob.range.key}}, frame->substr(0, prefix_bytes));
+          frame->erase(0, prefix_bytes);
+        }
+        if (!frame && frame.error().code == ErrorCode::kNotFound) {
+          frame.error().code = ErrorCode::kCorruptData;
+        }
+        if (!frame || digest == blob.digest) {
+          finish_read(blob, std::move(frame));
+          return;
+        }
+        record_coverage("store.wrong_bytes");
+        std::vector<uint64_t>& digests = reads_.at(blob).wrong_digests;
+        digests.push_back(digest);
+        if (digests.size() < kReadAttemptCount) {
+          attempt_read(blob);
+          return;
+        }
+        // Bytes that vary between attempts were damaged in transit.
+        const bool is_stable = std::cmp_equal(std::ranges::count(digests, digest), digests.size());
+        finish_read(
+            blob,
+            make_store_error(is_stable ? ErrorCode::kCorruptData : ErrorCode::kUnavailable,
+                             "{} has wrong bytes at offset={}", blob.range.key, blob.range.offset));
+      });
 }
 
 void PackStore::finish_read(const StoredBlob& blob, Result<Bytes> frame) {
@@ -93,13 +141,7 @@ void PackStore::finish_read(const StoredBlob& blob, Result<Bytes> frame) {
   }
   if (frame) {
     record_coverage("store.blob_read");
-    cache_entries_.emplace_front(blob, *frame);
-    cache_index_[blob] = cache_entries_.begin();
-    cache_bytes_ += frame->size() + kCacheEntryOverheadBytes;
-  }
-  for (; cache_bytes_ > kCacheBytesMax; cache_entries_.pop_back()) {
-    cache_bytes_ -= cache_entries_.back().second.size() + kCacheEntryOverheadBytes;
-    cache_index_.erase(cache_entries_.back().first);
+    add_to_cache(blob, *frame);
   }
   const Read read = std::move(reads_.extract(blob).mapped());
   for (const ObjectStore::ReadCallback& callback : read.callbacks) {
@@ -123,7 +165,7 @@ void PackStore::upload_pack(const std::string& key, const std::shared_ptr<const 
   };
   store_->put_object(key, content, [=, this, size = content->size()](const Result<void>& result) {
     if (result) {
-      read_with_digest({key, 0, size}, false, verify);
+      read_with_digest({key, 0, size}, 0, false, verify);
     } else {
       finish(result);
     }

@@ -3,10 +3,12 @@
 #include <array>
 #include <list>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/environment.hpp"
 #include "base/object_store.hpp"
+#include "roles/sequencer/storage/upload_pacer.hpp"
 
 namespace tickarena {
 
@@ -24,9 +26,10 @@ class PackStore {
  public:
   /// `store` is null if the configuration has none.
   PackStore(Environment& environment, ObjectStore* store)
-      : environment_(environment), store_(store) {}
+      : environment_(environment), store_(store), upload_pacer_(environment) {}
 
   [[nodiscard]] bool is_configured() const { return store_ != nullptr; }
+  [[nodiscard]] UploadPacer& get_upload_pacer() { return upload_pacer_; }
 
   /// Fails with kCorruptData if the object is absent or keeps returning the same wrong bytes, and
   /// otherwise with kUnavailable.
@@ -55,16 +58,20 @@ class PackStore {
   using DigestCallback = std::function<void(Result<Bytes> content, uint64_t digest)>;
   using CacheEntries = std::list<std::pair<StoredBlob, Bytes>>;
 
-  /// Computes the digest on a background thread.
-  void read_with_digest(const ObjectRange& range, bool is_urgent, DigestCallback on_read);
+  [[nodiscard]] std::optional<Bytes> find_cached_frame(const StoredBlob& blob);
+  void add_to_cache(const StoredBlob& blob, Bytes content);
+  /// Computes the digest, without the first `skipped_bytes`, on a background thread.
+  void read_with_digest(const ObjectRange& range, size_t skipped_bytes, bool is_urgent,
+                        DigestCallback on_read);
   void attempt_read(const StoredBlob& blob);
   void finish_read(const StoredBlob& blob, Result<Bytes> frame);
   void record_result(Operation operation, const Result<void>& result);
 
   Environment& environment_;
   ObjectStore* store_;
+  UploadPacer upload_pacer_;
   std::map<StoredBlob, Read> reads_;
-  /// The most recently read one first.
+  /// The most recently read one first. An empty range stands for the unverified start of a pack.
   CacheEntries cache_entries_;
   std::map<StoredBlob, CacheEntries::iterator> cache_index_;
   size_t cache_bytes_ = 0;

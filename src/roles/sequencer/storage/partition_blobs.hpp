@@ -37,6 +37,11 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
 
   /// Without a locator, every blob is on the members' disks.
   void set_locator(BlobLocator locator) { locator_ = std::move(locator); }
+  /// `confirm_state` succeeds once the locator's state has every entry that was committed before
+  /// its call. Only then does an absent object count as lost.
+  void set_state_confirmer(std::function<void(Callback)> confirm_state) {
+    confirm_state_ = std::move(confirm_state);
+  }
   [[nodiscard]] PackStore& get_pack_store() { return pack_store_; }
 
   void write(const std::string& name, Bytes content) override;
@@ -101,6 +106,7 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
                                          const pb::ArenaRecord* archived_record = nullptr) const;
   /// Reads a blob that is not being written. Starts over if the blob moves meanwhile.
   void read_durable_frame(const std::string& name, FrameCallback on_read);
+  void read_stored_frame(const StoredBlob& stored_blob, FrameCallback on_read);
   void record_store_result(const std::string& name, const StoredBlob& stored_blob,
                            const Result<Bytes>& frame);
   void remove_arena_files(ArenaId arena_id);
@@ -115,6 +121,7 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
   PackStore& pack_store_;
   PartitionId partition_id_;
   BlobLocator locator_;
+  std::function<void(Callback)> confirm_state_;
   /// Those that this member read in vain. The probes continue after `probed_name_`.
   std::map<std::string, StoredBlob> lost_stored_blobs_;
   std::string probed_name_;

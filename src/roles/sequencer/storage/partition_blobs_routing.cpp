@@ -34,7 +34,7 @@ void PartitionBlobs::read_durable_frame(const std::string& name, FrameCallback o
   const auto read_from = [self = shared_from_this(), name,
                           finish](const std::optional<StoredBlob>& stored_blob) {
     if (stored_blob) {
-      self->pack_store_.read_blob(*stored_blob, std::bind_front(finish, stored_blob));
+      self->read_stored_frame(*stored_blob, std::bind_front(finish, stored_blob));
     } else {
       self->repairer_.read_blob(self->get_key(name), std::bind_front(finish, std::nullopt));
     }
@@ -51,6 +51,20 @@ void PartitionBlobs::read_durable_frame(const std::string& name, FrameCallback o
                   finish(std::nullopt, tl::unexpected(record.error()));
                 }
               });
+}
+
+void PartitionBlobs::read_stored_frame(const StoredBlob& stored_blob, FrameCallback on_read) {
+  pack_store_.read_blob(stored_blob, [self = shared_from_this(),
+                                      on_read = std::move(on_read)](Result<Bytes> frame) {
+    if (frame || frame.error().code != ErrorCode::kCorruptData || !self->confirm_state_) {
+      on_read(std::move(frame));
+      return;
+    }
+    // The state of a deposed leader can refer to an object that its successor has deleted.
+    self->confirm_state_([on_read, error = frame.error()](const Result<void>& confirmed) {
+      on_read(tl::unexpected(confirmed ? error : Error{ErrorCode::kUnavailable, error.message}));
+    });
+  });
 }
 
 void PartitionBlobs::record_store_result(const std::string& name, const StoredBlob& stored_blob,

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -262,12 +261,11 @@ TEST_F(UnreachableReplicasWithoutController, ZonesAreSeparatedOnlyAfterTheCutEnd
   EXPECT_TRUE(has_arena_on_first_two_simulators());
 }
 
-/// A known issue: only the controller's maps report a cut.
 TEST_F(UnreachableReplicasWithoutController, ViewsResume) {
   stop_controller();
   cut_simulators(3);
   const bool are_live = test_.are_all_students_live();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_live), "are_live");
+  EXPECT_TRUE(are_live);
 }
 
 }  // namespace

@@ -5,8 +5,10 @@
 
 #include "classroom_cluster.hpp"
 #include "cluster/cluster_health.hpp"
+#include "history/records/arena_blobs.hpp"
 #include "net/http_client.hpp"
 #include "support/test_releases.hpp"
+#include "world_support/match_scene.hpp"
 
 namespace tickarena {
 namespace {
@@ -20,6 +22,35 @@ dst::ClusterShape make_older_shape() {
   // A rollback must also read the snapshots that the newer release wrote.
   shape.resources.log_options.snapshot_interval_bytes = 4 << 10;
   return shape;
+}
+
+HttpResponse send_admin_request(ClassroomCluster& test, const std::string& method,
+                                const std::string& target, const Bytes& body = {}) {
+  std::optional<Result<HttpResponse>> response;
+  const std::string token = test.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+  test.client_machine.emplace<HttpClient>(test.client_environment)
+      .send_request(test.cluster.get_client_urls(NodeRole::kGateway).front(),
+                    {method, target, {{"Authorization", "Bearer " + token}}, body}, 20s,
+                    [&](Result<HttpResponse> result) { response = std::move(result); });
+  test.run_until([&] { return response.has_value(); });
+  return response->value();
+}
+
+/// Returns the requests that would bring data of the newest engine into another cluster.
+std::vector<std::pair<std::string, Bytes>> make_newer_uploads() {
+  ClassroomCluster source(2, {}, 1);
+  const std::string arena = fmt::format("/v1/arenas/{}", source.arena_ids[0]);
+  EXPECT_EQ(send_admin_request(source, "POST", arena + "/experiments", R"({"name": "run"})").status,
+            201);
+  pb::ArenaRecord record;
+  record.set_first_tick(1);
+  record.mutable_tail()->set_first_tick(1);
+  record.mutable_properties()->set_idempotency_key("key");
+  record.mutable_properties()->set_engine_version(kFirstFormats.engine_version);
+  return {
+      {"/v1/experiments", send_admin_request(source, "GET", arena + "/experiments/1/file").body},
+      {"/v1/restore/record?partition_id=1", serialize_arena_record(record)},
+      {"/v1/arenas", fmt::format(R"({{"name": "match", "scene": {}}})", kMatchSceneDocument)}};
 }
 
 class RollingUpgrade : public testing::Test {
@@ -56,15 +87,9 @@ class RollingUpgrade : public testing::Test {
     }
   }
 
-  HttpResponse send_request(const std::string& method, const std::string& target) {
-    std::optional<Result<HttpResponse>> response;
-    const std::string token = test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
-    test_.client_machine.emplace<HttpClient>(test_.client_environment)
-        .send_request(test_.cluster.get_client_urls(NodeRole::kGateway).front(),
-                      {method, target, {{"Authorization", "Bearer " + token}}}, 20s,
-                      [&](Result<HttpResponse> result) { response = std::move(result); });
-    test_.run_until([&] { return response.has_value(); });
-    return response->value();
+  HttpResponse send_request(const std::string& method, const std::string& target,
+                            const Bytes& body = {}) {
+    return send_admin_request(test_, method, target, body);
   }
 
   HttpResponse finalize_upgrade() { return send_request("POST", "/v1/cluster/finalize-upgrade"); }
@@ -74,6 +99,7 @@ class RollingUpgrade : public testing::Test {
                 HasSubstr(fmt::format(R"("engine_version":{})", version)));
   }
 
+  const std::vector<std::pair<std::string, Bytes>> newer_uploads_ = make_newer_uploads();
   ClassroomCluster test_{1, make_older_shape(), 2};
 };
 
@@ -87,6 +113,20 @@ TEST_F(RollingUpgrade, RollsForwardAndBackAndIsFinalized) {
   expect_engine_version(4);
   // The snapshots and entries of the newer formats load again.
   roll_to(/*is_newer=*/true);
+}
+
+TEST_F(RollingUpgrade, DataOfTheNewerEngineEntersOnlyAfterTheFinalization) {
+  roll_to(/*is_newer=*/true);
+  for (const auto& [target, body] : newer_uploads_) {
+    const HttpResponse response = send_request("POST", target, body);
+    EXPECT_THAT(response.body, HasSubstr("unsupported_version")) << target;
+    EXPECT_THAT(response.body, HasSubstr("finalize-upgrade")) << target;
+  }
+  EXPECT_EQ(finalize_upgrade().status, 200);
+  for (const auto& [target, body] : newer_uploads_) {
+    const HttpResponse response = send_request("POST", target, body);
+    EXPECT_LT(response.status, 300) << target << response.body;
+  }
 }
 
 TEST_F(RollingUpgrade, FinalizationWaitsForANodeThatIsDown) {

@@ -125,6 +125,41 @@ TEST_F(SparseCluster, RevocationReachesNodesThatAreCutFromTheController) {
   EXPECT_LE(test_.simulation.get_time() - start_time, 2s);
 }
 
+/// A new cluster without arenas.
+class IdleCluster : public testing::Test {
+ protected:
+  IdleCluster() { simulation_.run_for(20s); }
+
+  Simulation simulation_;
+  dst::SimulatedCluster cluster_{simulation_, make_shape(0)};
+};
+
+TEST_F(IdleCluster, NodesRarelyWrite) {
+  const uint64_t write_count = simulation_.get_network().get_write_count();
+  simulation_.run_for(1s);
+  EXPECT_LE(simulation_.get_network().get_write_count() - write_count, 50 * kNodeCount);
+}
+
+TEST_F(IdleCluster, FirstHomesReadNoOtherPartition) {
+  for (const dst::SimulatedNode* node : cluster_.select_nodes(NodeRole::kSequencer)) {
+    for (const PartitionStatus& status : node->node->find_log_host()->get_statuses()) {
+      if (status.partition_id != kControllerPartitionId) {
+        // Every home that reads a partition adds two entries to it.
+        EXPECT_LT(status.last_index.value, 12) << status.partition_id.value;
+      }
+    }
+  }
+}
+
+TEST_F(IdleCluster, FrozenLeadersAreReplaced) {
+  for (const PartitionId partition_id : {kControllerPartitionId, PartitionId{1}}) {
+    const dst::SimulatedNode* leader = cluster_.find_leader(partition_id);
+    leader->machine->set_paused(true);
+    simulation_.run_for(1200ms);
+    EXPECT_NE(cluster_.find_leader(partition_id), leader);
+  }
+}
+
 class GrowingCluster : public SparseCluster {
  protected:
   GrowingCluster() : SparseCluster(kNodeCount) {}

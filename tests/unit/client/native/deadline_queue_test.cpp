@@ -9,17 +9,22 @@
 namespace tickarena {
 namespace {
 
-TEST(DeadlineQueue, MatchesALinearSearch) {
+/// The parameter is the final number of timers.
+class DeadlineQueueTest : public testing::TestWithParam<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(TimerCounts, DeadlineQueueTest, testing::Values(1, 12, 300));
+
+TEST_P(DeadlineQueueTest, MatchesALinearSearch) {
   Random random(1);
   DeadlineQueue queue;
   std::map<DeadlineQueue::TimerIndex, Instant> deadlines;
   Instant now{};
   int expiry_count = 0;
   for (int step = 0; step < 20'000; ++step, now += 1ms) {
-    while (deadlines.size() < 12) {
+    while (deadlines.size() < std::min<size_t>(GetParam(), 12 + step / 20)) {
       ASSERT_TRUE(deadlines.emplace(queue.add_timer(), kNever).second);
     }
-    const auto entry = std::next(deadlines.begin(), random.draw_between(0, 11));
+    const auto entry = std::next(deadlines.begin(), random.draw_below(deadlines.size()));
     if (const uint64_t choice = random.draw_below(20); choice == 0) {
       queue.remove_timer(entry->first);
       deadlines.erase(entry);
@@ -45,7 +50,7 @@ TEST(DeadlineQueue, MatchesALinearSearch) {
       ++expiry_count;
     }
   }
-  EXPECT_GT(expiry_count, 1000);
+  EXPECT_GT(expiry_count, GetParam() == 1 ? 500 : 1000);
 }
 
 }  // namespace

@@ -1,9 +1,12 @@
 #include "roles/controller/partition_planner.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <set>
+
+#include "base/random.hpp"
 
 namespace tickarena {
 namespace {
@@ -15,18 +18,22 @@ void add_sequencers(PlannerInput& input, int count, int zone_count) {
   }
 }
 
-void plan_until_stable(PlannerInput& input) {
+/// Returns the number of rounds.
+int plan_until_stable(PlannerInput& input) {
   for (int round = 0; round < 1000; ++round) {
     const auto changes = plan_partitions(input);
     if (changes.empty()) {
-      return;
+      return round;
     }
     for (const auto& change : changes) {
+      EXPECT_EQ(std::ranges::count(changes, change.partition_id, &PlannedPartition::partition_id),
+                1);
       input.partitions.resize(std::max<size_t>(input.partitions.size(), change.partition_id.value));
       input.partitions[change.partition_id.value - 1] = change;
     }
   }
-  FAIL() << "the plan does not converge";
+  ADD_FAILURE() << "the plan does not converge";
+  return 0;
 }
 
 int count_memberships(const PlannerInput& input, NodeId node_id) {
@@ -79,6 +86,64 @@ TEST(PartitionPlanner, GrowingClusterEndsBalancedAcrossZones) {
     EXPECT_NEAR(std::ranges::count(input.partitions, sequencer.node_id,
                                    [](const auto& partition) { return partition.node_ids[0]; }),
                 4, 1);
+  }
+}
+
+TEST(PartitionPlanner, ExistingPartitionsSpreadOverTenTimesTheSequencersAndBack) {
+  for (const int zone_count : {1, 3}) {
+    for (const int added_count : {1, 3, 27}) {
+      SCOPED_TRACE(testing::Message()
+                   << "zone_count=" << zone_count << " added_count=" << added_count);
+      PlannerInput input{.partition_count_min = 120};
+      add_sequencers(input, 3, zone_count);
+      plan_until_stable(input);
+      while (input.sequencers.size() < 30) {
+        add_sequencers(input, added_count, zone_count);
+        EXPECT_LE(plan_until_stable(input), added_count == 27 ? 70 : 250);
+      }
+      ASSERT_EQ(input.partitions.size(), 120);
+      for (const auto& sequencer : input.sequencers) {
+        EXPECT_EQ(std::ranges::count(input.partitions, sequencer.node_id,
+                                     [](const auto& partition) { return partition.node_ids[0]; }),
+                  4);
+      }
+      for (size_t index = 3; index < input.sequencers.size(); ++index) {
+        input.sequencers[index].state = SequencerState::kLost;
+      }
+      plan_until_stable(input);
+      for (const uint32_t node_id : {1, 2, 3}) {
+        EXPECT_EQ(count_memberships(input, NodeId{node_id}), 120);
+      }
+    }
+  }
+}
+
+/// A known issue: an arena never leaves its partition.
+TEST(PartitionPlanner, DefaultPartitionsSpreadOverTenTimesTheSequencers) {
+  PlannerInput input;
+  add_sequencers(input, 3, 3);
+  plan_until_stable(input);
+  const size_t existing_count = input.partitions.size();
+  add_sequencers(input, 27, 3);
+  plan_until_stable(input);
+  std::set<NodeId> leader_ids;
+  for (size_t index = 0; index < existing_count; ++index) {
+    leader_ids.insert(input.partitions[index].node_ids.front());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(leader_ids.size(), 30), "leader_ids");
+}
+
+TEST(PartitionPlanner, UnequalCostsConvergeAndARoundChangesAPartitionOnce) {
+  Random random(1);
+  for (int sequencer_count = 4; sequencer_count <= 30; ++sequencer_count) {
+    PlannerInput input{.partition_count_min = 120};
+    add_sequencers(input, 3, 3);
+    plan_until_stable(input);
+    for (PlannedPartition& partition : input.partitions) {
+      partition.cost = get_partition_cost(random.draw_below(40), 0);
+    }
+    add_sequencers(input, sequencer_count - 3, 3);
+    plan_until_stable(input);
   }
 }
 

@@ -54,7 +54,7 @@ TEST_F(SlowViewer, RepeatedStallsSwitchToPeriodicSnapshotsAndLaterBack) {
   EXPECT_EQ(viewer.frame_count, frame_count);
   EXPECT_THAT(viewer.snapshot_reasons.size() - snapshot_count, testing::AnyOf(4, 5));
   EXPECT_EQ(viewer.states.back(), StreamState::kStale);
-  EXPECT_TRUE(wait_until_live(viewer, FanOut::kSlowViewerPeriod));
+  EXPECT_TRUE(wait_until_live(viewer, ViewerWriter::kSlowViewerPeriod));
 }
 
 // nats-io/nats-server#2679: a suspended subscriber delayed the others.

@@ -16,12 +16,18 @@ TEST_F(Members, LaggingFollowerKeepsTheBlobsOfAnInterruptedSnapshot) {
   network.set_isolated(get_machine(node_c).get_host(), false);
   wait_until([&] { return count_files(node_c, ".history.") > initial_count + 50; });
   get_machine(node_c).kill_process();
-  const size_t fetched_count = count_files(node_c, ".history.");
+  // A write that the kill interrupted leaves a temporary file, which is not a blob.
+  const auto count_blobs = [&] {
+    return std::ranges::count_if(get_machine(node_c).get_disk().copy_image(), [](const auto& file) {
+      return file.first.find(".history.") != std::string::npos && !file.first.ends_with(".tmp");
+    });
+  };
+  const auto fetched_count = count_blobs();
 
   start_node(node_c);
   for (int step = 0; step < 1000; ++step) {
     simulation.run_for(10ms);
-    ASSERT_GE(count_files(node_c, ".history."), fetched_count);
+    ASSERT_GE(count_blobs(), fetched_count);
   }
   EXPECT_TRUE(are_members_healthy());
 }

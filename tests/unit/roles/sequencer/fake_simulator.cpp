@@ -187,6 +187,9 @@ void FakeSimulator::advance_replica(ArenaId arena_id, Replica& replica) {
     report.set_replica_id(replica.replica_id);
     report.set_first_tick(replica.reported_tick + 1);
     report.set_is_idle(is_idle);
+    if (replica.reported_tick == replica.verified_tick) {
+      report.set_body_count(body_counts.contains(arena_id) ? body_counts.at(arena_id) : 1);
+    }
     report.set_tick_cost_us(static_cast<uint32_t>(get_tick_cost(arena_id) / 1us));
     while (replica.reported_tick < replica.get_tick()) {
       const uint64_t state = replica.states.at(++replica.reported_tick - *replica.base_tick);

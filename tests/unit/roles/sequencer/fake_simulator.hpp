@@ -51,6 +51,8 @@ class FakeSimulator final : public ClusterObserver, private PeerHandler {
   [[nodiscard]] Duration get_tick_cost(ArenaId arena_id) const {
     return tick_costs.contains(arena_id) ? tick_costs.at(arena_id) : tick_cost;
   }
+  /// Reported for these arenas. Others have one body.
+  std::map<ArenaId, uint32_t> body_counts;
   /// Reports that no scene loads.
   bool fails_scenes = false;
   /// Reports the hash of a checkpoint's tick only with the next tick.

@@ -83,6 +83,51 @@ TEST_F(ObjectStorage, RunningArenaKeepsALevelNumberOfFiles) {
   expect_empty_bucket_after_deletion();
 }
 
+TEST_F(ObjectStorage, UploadsArePacedOnlyWhileAnArenaTicks) {
+  options.offload.pack_bytes = 1;
+  options.offload.deletion_delay = 1h;
+  bucket->fault = BucketFault::kDown;
+  start_members();
+  simulation.run_for(200s);
+  bucket->fault = BucketFault::kNone;
+  wait_until([&] { return !bucket->objects.empty(); });
+  const auto count_uploads = [&](Duration period) {
+    const size_t object_count = bucket->objects.size();
+    simulation.run_for(period);
+    return bucket->objects.size() - object_count;
+  };
+  EXPECT_THAT(count_uploads(2s), testing::AllOf(testing::Ge(18), testing::Le(21)));
+  get_gateway().set_watched(wait_for_leader(), arena_id, false);
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->is_idle = true;
+  }
+  simulation.run_for(3s);
+  ASSERT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
+  EXPECT_GT(count_uploads(2s), 25);
+}
+
+TEST_F(ObjectStorage, SmallPackIsReadWithOneRequest) {
+  options.offload.pack_bytes = OffloadOptions().pack_bytes;
+  options.offload.segment_count_min = 1000;
+  evict_lesson();
+  ASSERT_EQ(bucket->objects.size(), 1);
+  bucket->request_count = 0;
+  EXPECT_EQ(export_commands(), commands);
+  EXPECT_EQ(bucket->request_count, 1);
+}
+
+TEST_F(ObjectStorage, DamagedBlobBeforeAnIntactRecordIsNotServed) {
+  options.offload.pack_bytes = OffloadOptions().pack_bytes;
+  options.offload.segment_count_min = 1000;
+  evict_lesson();
+  ASSERT_EQ(bucket->objects.size(), 1);
+  Bytes& pack = bucket->objects.begin()->second;
+  std::fill_n(pack.begin(), pack.size() / 2, 'x');
+  EXPECT_EQ(inspect_arena().arena_id(), arena_id.value);
+  EXPECT_EQ(ErrorCode(read_tick(1).error_code()), ErrorCode::kCorruptData);
+  EXPECT_TRUE(branches.contains("store.blob_lost"));
+}
+
 TEST_F(ObjectStorage, StartAndReplacementNeedNoStore) {
   evict_lesson();
   bucket->request_count = 0;
@@ -179,6 +224,24 @@ TEST_F(ObjectStorage, MissingOrDamagedObjectIsReportedUntilItReturns) {
     options.archival_delay = 1h;
   }
   EXPECT_EQ(export_commands(), commands);
+}
+
+TEST_F(ObjectStorage, LeaderWithoutAQuorumReportsNoLoss) {
+  evict_lesson();
+  // As if a successor had deleted them.
+  bucket->objects.clear();
+  bucket->request_count = 0;
+  const NodeId leader_id = wait_for_leader();
+  pb::ArenaRequest request;
+  request.set_partition_id(kPartitionId.value);
+  request.mutable_inspect()->set_arena_id(arena_id.value);
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).set_paused(node_id != leader_id);
+  }
+  get_gateway().send_request(leader_id, request);
+  simulation.run_for(5s);
+  EXPECT_GT(bucket->request_count, 0);
+  EXPECT_FALSE(branches.contains("store.blob_lost"));
 }
 
 TEST_F(ObjectStorage, DeletionReachesTheStoreOnlyAfterTheDelayByAMajorityOfClocks) {

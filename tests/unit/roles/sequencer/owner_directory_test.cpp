@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "history/records/owner_homes.hpp"
 #include "member_fixture.hpp"
 
@@ -119,6 +121,30 @@ TEST_F(OwnerDirectory, FirstListAfterAForcedRecoveryHasTheLostEntries) {
   }
   EXPECT_EQ(count_entries(), 200);
   EXPECT_FALSE(call_leader(make_creation(ticket)).has_arena());
+}
+
+/// A known issue: only a scan of every partition shows that a rebuilt index is complete.
+TEST_F(OwnerDirectory, RecoveredHomeServesWhileAnotherPartitionHasNoLeader) {
+  start_members();
+  ASSERT_TRUE(create_arena("unindexed", owner).has_arena());
+  simulation.run_for(1s);
+  wipe_node(node_b);
+  wipe_node(node_c);
+  simulation.run_for(3s);
+  constexpr PartitionId kOtherPartitionId{kPartitionCount};
+  for (PartitionId id = kControllerPartitionId; id != kOtherPartitionId; id = id.next()) {
+    ASSERT_TRUE(log_hosts.at(node_a)->force_recovery(id, /*is_dry_run=*/false));
+  }
+  start_node(node_b);
+  start_node(node_c);
+  simulation.run_for(30s);
+  ASSERT_FALSE(clusters.at(node_a)->find_leader(kOtherPartitionId));
+  const int entry_count = count_entries();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, 1), "entry_count");
+
+  ASSERT_TRUE(log_hosts.at(node_a)->force_recovery(kOtherPartitionId, /*is_dry_run=*/false));
+  simulation.run_for(30s);
+  EXPECT_EQ(count_entries(), 1);
 }
 
 TEST_F(OwnerDirectory, RescanAddsAMissingEntryAndOtherwiseLogsNothing) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "arena_fixture.hpp"
 #include "roles/sequencer/leadership/live_arena.hpp"
@@ -504,7 +505,6 @@ TEST_F(TrialDelay, LeaderChangeDoesNotRestartTheTrialDelay) {
   EXPECT_NE(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
 }
 
-/// A known issue: the log has no time of the suspension.
 TEST_F(TrialDelay, RestartOfAllMembersDoesNotRestartTheTrialDelay) {
   approach_third_trial();
   for (const NodeId node_id : kSequencerIds) {
@@ -513,7 +513,7 @@ TEST_F(TrialDelay, RestartOfAllMembersDoesNotRestartTheTrialDelay) {
   }
   simulation.run_for(10s);
   const bool is_suspended = inspect_arena().state() == pb::ARENA_STATE_SUSPENDED;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_suspended), "is_suspended");
+  EXPECT_FALSE(is_suspended);
   simulation.run_for(10s);
   EXPECT_NE(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
 }
@@ -571,6 +571,100 @@ TEST_F(FatalCommand, TwoArenasThatCrashTheirReplicasAreBothSuspended) {
   arena_id = first_arena_id;
   crash_replicas_until_suspension();
   EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
+}
+
+/// An arena that has grown to 5,000 bodies, beside a small one.
+class LargeArena : public Replicas {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    small_id_ = arena_id;
+    open_session({});
+    arena_id = {create_arena("large").arena().arena_id()};
+    report_body_counts();
+    watch_arena();
+  }
+
+  void report_body_counts() {
+    for (const auto& [node_id, simulator] : simulators) {
+      simulator->body_counts = {{arena_id, 5'000}};
+    }
+  }
+
+  void restart_simulator(NodeId node_id) {
+    get_machine(node_id).kill_process();
+    start_node(node_id);
+    report_body_counts();
+  }
+
+  void restart_simulators() {
+    for (const NodeId node_id : simulators | std::views::keys) {
+      restart_simulator(node_id);
+    }
+  }
+
+  /// Restarts all simulators `count` times, and lets the arenas run for `interval` after each.
+  void interrupt_arenas(int count, Duration interval) {
+    for (int index = 0; index < count; ++index) {
+      restart_simulators();
+      simulation.run_for(interval);
+    }
+  }
+
+  ArenaId small_id_;
+};
+
+TEST_F(LargeArena, IsSuspendedAfterSixInterruptionsAndResumes) {
+  interrupt_arenas(5, 2s);
+  EXPECT_FALSE(branches.contains("sequencer.suspension"));
+  interrupt_arenas(1, 2s);
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
+  EXPECT_THAT(inspect_arena().suspension_reason(), testing::HasSubstr("memory of its 5000 bodies"));
+  simulation.run_for(15s);
+  branches.clear();
+  interrupt_arenas(1, 2s);
+  EXPECT_FALSE(branches.contains("sequencer.suspension"));
+  expect_full_tick_rate(1s);
+}
+
+TEST_F(LargeArena, IsNotSuspendedByInterruptionsThatAreTenSecondsApart) {
+  interrupt_arenas(8, 12s);
+  EXPECT_FALSE(branches.contains("sequencer.suspension"));
+}
+
+TEST_F(LargeArena, IsNotSuspendedByExitsThatLeaveTwoReplicas) {
+  for (int index = 0; index < 20; ++index) {
+    restart_simulator(kFirstSimulatorId);
+    simulation.run_for(2s);
+  }
+  EXPECT_FALSE(branches.contains("sequencer.suspension"));
+}
+
+TEST_F(LargeArena, ThatExceedsTheMemoryLetsTheSmallArenaRun) {
+  int exit_count = 0;
+  const ArenaId large_id = arena_id;
+  const auto run_with_memory_limit = [&](int second_count) {
+    for (int index = 0; index < second_count; ++index) {
+      simulation.run_for(1s);
+      for (const auto& [node_id, simulator] : simulators) {
+        if (simulator->replicas.contains(large_id)) {
+          restart_simulator(node_id);
+          ++exit_count;
+        }
+      }
+    }
+  };
+  const auto get_small_arena_tick = [&] {
+    arena_id = small_id_;
+    const uint64_t tick = inspect_arena().verified_tick();
+    arena_id = large_id;
+    return tick;
+  };
+  const uint64_t first_tick = get_small_arena_tick();
+  run_with_memory_limit(120);
+  // Six interruptions, and one after each of at most five trials.
+  EXPECT_LE(exit_count, 3 * (6 + 5));
+  EXPECT_GT(get_small_arena_tick() - first_tick, 110 * kTicksPerSecond);
 }
 
 TEST(Suspension, ScheduledCommandDoesNotKeepAPermanentlySuspendedArenaResident) {

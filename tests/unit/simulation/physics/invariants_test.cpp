@@ -160,6 +160,36 @@ TEST(Invariants, HoldUnderForcesOnManyBodies) {
   });
 }
 
+TEST(Invariants, HoldWhenForcesCompressALargeHeapOnADampedFloor) {
+  run_trials(1, [](Trial& trial) {
+    constexpr int kColumnCount = 28;
+    TestWorld world(kTopDown);
+    const double size = trial.draw_magnitude("size", 0.07, 0.4);
+    for (int index = 0; index < kColumnCount * kColumnCount; ++index) {
+      const int row = index / kColumnCount;
+      const double half_size = size * (1 - 0.04 * (index * 5 % 7));
+      world.add_body(
+          {.shape = index % 3 == 0 ? make_crate(half_size, half_size) : make_ball(half_size),
+           .position =
+               to_fixed(2.02 * size * (index % kColumnCount - 13.5), 2.02 * size * (row - 13.5))});
+    }
+    const double acceleration = trial.draw_magnitude("acceleration", 10, 300);
+    uint32_t contact_count_max = 0;
+    run_checked(world, trial, [&] {
+      Engine& engine = world.engine;
+      contact_count_max = std::max(contact_count_max, engine.get_statistics().contact_count);
+      for (BodyIndex index = 0; index < engine.get_body_index_limit(); ++index) {
+        const Sample body = world.get_sample(index);
+        const double mass = std::ldexp(engine.get_mass(index), -kMassFractionBits);
+        const Point force = std::polar(mass * acceleration, std::atan2(-body.y, -body.x));
+        engine.apply_force(index, {to_force(force.real()), to_force(force.imag())}, 0);
+      }
+    });
+    // Above this count, the island's budget of iterations softens its contacts.
+    EXPECT_GT(contact_count_max, 1024);
+  });
+}
+
 TEST(Invariants, HoldUnderOverlappingSpawnsOpenJointsAndVelocityCommands) {
   run_trials(60, [](Trial& trial) {
     RandomScene scene(trial, 40);

@@ -41,5 +41,25 @@ TEST(JointProjector, KeepsTheJointsOfStruckLinkagesClosed) {
   });
 }
 
+TEST(JointProjector, MovesNoBodyBeyondTheMarginOfQueries) {
+  // The end of the arm moves 1.7 to 4 m per step, and a body at most 1 m per axis.
+  for (int turn_rate = 7; turn_rate <= 16; ++turn_rate) {
+    TestWorld world({});
+    const BodyIndex hub = world.add_body({.type = BodyType::kKinematic,
+                                          .shape = make_ball(0.5),
+                                          .angular_velocity = to_fixed(turn_rate)});
+    const BodyIndex ball = world.add_body({.shape = make_ball(0.1), .position = to_fixed(15, 0)});
+    world.add_joint(hub, ball, {.type = JointType::kRevolute, .anchor_a = to_fixed(15, 0)});
+    for (int step = 0; step < 30; ++step) {
+      SCOPED_TRACE(testing::Message() << "turn_rate=" << turn_rate << " step=" << step);
+      const Vector2 start = world.engine.get_pose(ball).position;
+      world.engine.step();
+      const Vector2 end = world.engine.get_pose(ball).position;
+      ASSERT_LE(std::max(std::abs(end.x - start.x), std::abs(end.y - start.y)), to_fixed(2));
+      ASSERT_TRUE(world.engine.overlaps_circle(end, to_fixed(0.05), {}));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tickarena::physics

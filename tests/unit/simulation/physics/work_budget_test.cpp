@@ -51,11 +51,11 @@ TEST(WorkBudget, ImpactBudgetsAreExhaustedAndBoundedInEveryStep) {
   }
 }
 
-TEST(WorkBudget, EachIslandHasItsOwnBoundedIterations) {
-  TestWorld world(kSideView);
+void expect_bounded_iterations(const Settings& settings, int64_t budget, int small_column_count) {
+  TestWorld world(settings);
   world.add_floor();
   double x = -90;
-  for (const int column_count : {300, 100, 2}) {
+  for (const int column_count : {300, 100, small_column_count}) {
     for (int column = 0; column < column_count; ++column, x += 0.25) {
       for (int row = 0; row < 10; ++row) {
         world.add_body({.shape = make_ball(0.125), .position = to_fixed(x, 0.125 + 0.25 * row)});
@@ -71,14 +71,20 @@ TEST(WorkBudget, EachIslandHasItsOwnBoundedIterations) {
     const Island& island = table.get_island(root);
     int64_t iteration_count = 0;
     for (const uint32_t index : table.get_contacts(island)) {
-      iteration_count += workspace.stiffness_selector.get_iteration_count(index);
+      iteration_count += workspace.stiffness_selector.get_stiffnesses()[index].iteration_count;
     }
     const int64_t expected_count =
-        std::min(int64_t{kStiffnessFactorMax} * island.contacts.count, kStiffnessBudget);
+        std::min(int64_t{kStiffnessFactorMax} * island.contacts.count, budget);
     EXPECT_GE(iteration_count, expected_count);
     // Each factor is rounded up to whole iterations.
     EXPECT_LT(iteration_count, expected_count + island.contacts.count);
   }
+}
+
+TEST(WorkBudget, EachIslandHasItsOwnBoundedIterations) {
+  expect_bounded_iterations(kSideView, kStiffnessBudget, 2);
+  // On a damped floor, an island of up to 64 contacts gets one iteration.
+  expect_bounded_iterations(kTopDown, kDampedStiffnessBudget, 8);
 }
 
 }  // namespace

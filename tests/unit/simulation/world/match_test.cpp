@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <set>
 
 #include "simulation/replay/logged_ticks.hpp"
@@ -206,6 +207,27 @@ TEST_F(MatchTest, LastPlayerWinsAndALateJoinerWaits) {
                         get_scoreboard().status.end_clock / 60.0));
   start_round();
   EXPECT_EQ(drive_rover(3, 1), kOk);
+}
+
+TEST_F(MatchTest, LateJoinersWaitOutsideTheSumoRingAndStartTheNextRoundInside) {
+  start_world(scene::compile_scene(R"({"kind": "sumo", "match": {"countdown_s": 0.5}})").value());
+  const auto get_distance_from_center = [&](uint32_t id) {
+    const view::Pose pose =
+        viewer_.find_pose(get_world().get_ownership().rovers.get_value({id})).value();
+    return std::hypot(physics::to_double(pose.x), physics::to_double(pose.y));
+  };
+  start_round();
+  constexpr uint32_t kLastId = 32;
+  for (uint32_t id = 3; id <= kLastId; ++id) {
+    ASSERT_EQ(send_command(id, ClaimRoverCommand{}), kOk);
+    EXPECT_GT(get_distance_from_center(id), 9) << id;
+  }
+  ASSERT_EQ(send_command(kReferee, EndRoundCommand{}), kOk);
+  start_round();
+  for (uint32_t id = 1; id <= kLastId; ++id) {
+    EXPECT_LT(get_distance_from_center(id), 7.5) << id;
+    EXPECT_EQ(get_player(id).status, PlayerStatus::kPlaying) << id;
+  }
 }
 
 TEST_F(MatchTest, RemovedPlayerKeepsTheirRowAndCannotPlayAgainInTheRound) {
