@@ -37,6 +37,9 @@ struct HttpRequest {
   Bytes body;
   /// Replaces `body` if it is streamed.
   BodyReader read_body;
+  /// Set by a server, unless the body is streamed. Returns false once the client has gone. From the
+  /// first call on, so has one that only ends its half of the stream, which TCP cannot tell apart.
+  std::function<bool()> poll_client;
 
   /// Returns `target` without its query.
   [[nodiscard]] std::string_view get_path() const;

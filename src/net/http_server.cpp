@@ -223,6 +223,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     environment_.set_reading(connection.id, false);
     HttpRequest& parsed = connection.parser->get_message();
     if (!connection.body_policy.is_streamed) {
+      parsed.poll_client = std::bind_front(&Implementation::poll_client, this, connection.id);
       handler_.on_http_request(connection.id, std::move(parsed));
       return;
     }
@@ -231,6 +232,15 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
                                              .headers = parsed.headers,
                                              .read_body = std::bind_front(
                                                  &Implementation::read_body, this, connection.id)});
+  }
+
+  bool poll_client(StreamId stream_id) {
+    const HttpConnection* connection = find_connection(stream_id);
+    if (connection != nullptr && connection->state == HttpState::kAwaitingHandler &&
+        connection->parser->get_unparsed_input().empty()) {
+      environment_.set_reading(stream_id, true);
+    }
+    return connection != nullptr;
   }
 
   Result<bool> parse_body(HttpConnection& connection) {

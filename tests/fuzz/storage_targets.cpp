@@ -259,7 +259,7 @@ bool import_file(ByteView file) {
   importer.add_input(file);
   importer.add_input({});
   while (!importer.is_complete()) {
-    if (!importer.run_slice()) {
+    if (!importer.run_slice([] { return true; })) {
       return false;
     }
   }

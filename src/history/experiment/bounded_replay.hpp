@@ -13,6 +13,9 @@ inline constexpr uint64_t kReplayWorkMax = 300'000'000;
 /// work, if its arena has no checkpoints.
 inline constexpr uint64_t kExperimentWorkMax = 4'500'000'000;
 
+/// Returns true once the time of a slice has passed.
+using SliceTimer = std::function<bool()>;
+
 /// A replay on a server: it runs in short slices, and refuses to exceed a limit on its work.
 class BoundedReplay {
  public:
@@ -24,8 +27,9 @@ class BoundedReplay {
 
   /// Sets the page that the next slices replay; see Replayer::replay_page().
   void set_page(pb::HistoryPage page);
+  /// Advances by at least one tick or command, and ends soon after `has_expired` returns true.
   /// Fails as Replayer does, or with kLimitExceeded.
-  Result<void> run_slice();
+  Result<void> run_slice(const SliceTimer& has_expired);
 
   [[nodiscard]] bool needs_page() const { return needs_page_; }
   [[nodiscard]] bool is_complete() const {
@@ -42,7 +46,7 @@ class BoundedReplay {
   Replayer replayer_;
   pb::HistoryPage page_;
   /// The first command of the next tick that no slice has applied.
-  int command_index_ = 0;
+  size_t command_index_ = 0;
   bool needs_page_ = true;
 };
 

@@ -24,9 +24,9 @@ void ExperimentImporter::add_input(ByteView part) {
   is_input_complete_ = part.empty();
 }
 
-Result<void> ExperimentImporter::run_slice() {
+Result<void> ExperimentImporter::run_slice(const SliceTimer& has_expired) {
   if (is_replaying()) {
-    return replay_->run_slice();
+    return replay_->run_slice(has_expired);
   }
   file_.str(input_.substr(0, reader_.get_next_read_size(input_)));
   const uint64_t offset = reader_.get_offset();

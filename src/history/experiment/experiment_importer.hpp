@@ -37,7 +37,7 @@ class ExperimentImporter {
   void add_input(ByteView part);
   /// Does a bounded amount of work; requires !needs_input(). Fails as ExperimentFileReader and
   /// BoundedReplay do.
-  Result<void> run_slice();
+  Result<void> run_slice(const SliceTimer& has_expired);
   [[nodiscard]] bool is_complete() const { return reader_.is_complete() && !is_replaying(); }
 
   /// Returns the next released blob, if any.

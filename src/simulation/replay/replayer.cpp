@@ -20,12 +20,19 @@ Result<void> Replayer::open_page(const pb::HistoryPage& page) {
   return {};
 }
 
-Result<void> Replayer::apply_commands(const pb::HistoryPage& page, size_t end_index) {
+Result<size_t> Replayer::apply_commands(const pb::HistoryPage& page, size_t first_index,
+                                        const std::function<bool()>& is_interrupted) {
+  // A command may search the world, which takes up to 2 ms in a crowd.
+  constexpr size_t kBatchSize = 8;
   TICKARENA_RETURN_IF_ERROR(open_page(page));
   std::vector<world::TickCommand> commands;
   convert_commands(get_logged_commands(page, {page.first_tick()}), commands);
-  world_->apply_commands(commands, end_index);
-  return {};
+  size_t index = first_index;
+  do {
+    index = std::min(index + kBatchSize, commands.size());
+    world_->apply_commands(commands, index);
+  } while (index < commands.size() && !is_interrupted());
+  return index;
 }
 
 Result<void> Replayer::replay_page(const pb::HistoryPage& page) {

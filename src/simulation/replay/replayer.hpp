@@ -23,9 +23,11 @@ class Replayer {
   /// that is inconsistent or out of order; or the error of the scene. After an error the replayer
   /// must not get further pages.
   [[nodiscard]] Result<void> replay_page(const pb::HistoryPage& page);
-  /// Applies the commands before `end_index` of the first tick of `page`, which must have a tick.
-  /// The next page must start with the same tick. Fails as replay_page() does.
-  [[nodiscard]] Result<void> apply_commands(const pb::HistoryPage& page, size_t end_index);
+  /// Applies commands of the first tick of `page`, which must have a tick, from `first_index` until
+  /// `is_interrupted` returns true, and returns the index of the next one. The next page must start
+  /// with the same tick. Fails as replay_page() does.
+  [[nodiscard]] Result<size_t> apply_commands(const pb::HistoryPage& page, size_t first_index,
+                                              const std::function<bool()>& is_interrupted);
 
   /// Null before the first page.
   [[nodiscard]] const world::World* find_world() const { return world_ ? &*world_ : nullptr; }

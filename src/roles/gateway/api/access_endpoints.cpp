@@ -7,6 +7,7 @@
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/api/match_endpoints.hpp"
 #include "roles/gateway/api/object_details.hpp"
+#include "roles/gateway/api/scene_endpoint.hpp"
 #include "simulation/scene/scene_export.hpp"
 #include "simulation/world/world.hpp"
 
@@ -284,8 +285,9 @@ void AccessEndpoints::resolve_action(const CallPointer& call, const pb::SavedAct
   verification_waiter_.wait_for_tick(
       call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
         if (verified_tick.value_or(Tick{}) >= tick) {
-          replays_.read_world(call->claims, {call->arena_id}, tick, /*needs_events=*/true,
-                              read_status, respond);
+          ReplayRequest request = make_replay_request(*call, tick);
+          request.needs_events = true;
+          replays_.read_world(call->claims, std::move(request), read_status, respond);
         } else {
           call->respond(api::make_action_response(action, std::nullopt));
         }
@@ -300,36 +302,25 @@ Result<void> AccessEndpoints::inspect_objects(const CallPointer& call) {
   return inspect_world(call, api::format_object_details);
 }
 
-Result<void> AccessEndpoints::inspect_scene(const CallPointer& call) {
-  const auto copy_scene = [](const world::World& world) {
-    return Bytes(world.find_scene_bytes().value_or(""));
-  };
-  return inspect_world(call, copy_scene, "application/octet-stream");
-}
-
 Result<void> AccessEndpoints::export_scene(const CallPointer& call) {
-  return inspect_world(
-      call, [](const world::World& world) { return scene::export_scene(world).value_or(""); });
+  return inspect_world(call, [](const world::World& world) {
+    return find_current_scene(world).and_then([&](ByteView) { return scene::export_scene(world); });
+  });
 }
 
 Result<void> AccessEndpoints::inspect_world(const CallPointer& call,
-                                            const ReplayJobs::WorldReader& format,
-                                            const char* content_type) {
-  const auto respond = [call, content_type](Result<Bytes> body) {
-    if (body && body->empty()) {
-      body = make_error(ErrorCode::kConflict,
-                        "arena_id={} has an older engine version, which changes when it next runs",
-                        call->arena_id);
-    }
-    call->respond(body.map(
-        [&](Bytes& text) { return api::make_binary_response(content_type, std::move(text)); }));
+                                            const ReplayJobs::WorldReader& format) {
+  const auto respond = [call](Result<Bytes> body) {
+    call->respond(body.map([](Bytes& text) {
+      return api::make_binary_response("application/json", std::move(text));
+    }));
   };
   const Tick tick = get_current_tick(call->arena);
   verification_waiter_.wait_for_tick(
       call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
         if (verified_tick) {
-          replays_.read_world(call->claims, {call->arena_id}, *verified_tick,
-                              /*needs_events=*/false, format, respond);
+          replays_.read_world(call->claims, make_replay_request(*call, *verified_tick), format,
+                              respond);
         } else {
           respond(tl::unexpected(verified_tick.error()));
         }

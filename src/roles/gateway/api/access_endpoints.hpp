@@ -33,15 +33,12 @@ class AccessEndpoints {
   Result<void> submit_action(const CallPointer& call);
   Result<void> inspect_controls(const CallPointer& call);
   Result<void> inspect_objects(const CallPointer& call);
-  /// Responds with the binary scene, for an offline simulation.
-  Result<void> inspect_scene(const CallPointer& call);
   /// Responds with a scene document of the present state.
   Result<void> export_scene(const CallPointer& call);
 
  private:
   /// Responds with the JSON that `format` returns for the newest verified tick.
-  Result<void> inspect_world(const CallPointer& call, const ReplayJobs::WorldReader& format,
-                             const char* content_type = "application/json");
+  Result<void> inspect_world(const CallPointer& call, const ReplayJobs::WorldReader& format);
   using AccessFormatter = std::function<Result<HttpResponse>(const pb::AccessChangeResult&)>;
   /// Responds with the error, or calls `on_committed`.
   void commit_access_change(const CallPointer& call, pb::AccessChange change,

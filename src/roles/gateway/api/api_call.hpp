@@ -7,6 +7,7 @@
 #include "cluster/auth/token.hpp"
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
+#include "roles/gateway/jobs/replay_jobs.hpp"
 
 namespace tickarena {
 
@@ -39,6 +40,14 @@ using CallPointer = std::shared_ptr<ApiCall>;
   const uint64_t high_bits = environment.generate_random();
   return fmt::format("{:016x}{:08x}", high_bits,
                      static_cast<uint32_t>(environment.generate_random()));
+}
+
+/// Returns a request for the world after `tick` of the call's arena. A read ends with its client; a
+/// change continues, so that a repetition finds it done.
+[[nodiscard]] inline ReplayRequest make_replay_request(const ApiCall& call, Tick tick) {
+  return {.source = {call.arena_id},
+          .tick = tick,
+          .poll_client = call.request.method != "POST" ? call.request.poll_client : nullptr};
 }
 
 /// Returns a request that has the effect of `change` once, however often it is sent.

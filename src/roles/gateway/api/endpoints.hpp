@@ -11,6 +11,7 @@
 #include "roles/gateway/api/match_endpoints.hpp"
 #include "roles/gateway/api/node_endpoints.hpp"
 #include "roles/gateway/api/program_endpoints.hpp"
+#include "roles/gateway/api/scene_endpoint.hpp"
 #include "roles/gateway/api/token_endpoints.hpp"
 
 namespace tickarena {
@@ -29,6 +30,7 @@ struct Endpoints {
         access(environment, cluster, authority, requester, replays, verification_waiter),
         matches(environment, requester, replays, verification_waiter),
         programs(environment, requester),
+        scenes(replays, verification_waiter),
         join(environment, network, cluster, authority),
         experiments(environment, requester, directory, creator, replays, verification_waiter),
         imports(environment, cluster, requester, creator),
@@ -38,8 +40,8 @@ struct Endpoints {
 
   template <typename Group>
   Group& get_group() {
-    return std::get<Group&>(std::tie(arenas, access, matches, programs, join, experiments, imports,
-                                     backups, tokens, nodes));
+    return std::get<Group&>(std::tie(arenas, access, matches, programs, scenes, join, experiments,
+                                     imports, backups, tokens, nodes));
   }
 
   ArenaRequester requester;
@@ -53,6 +55,7 @@ struct Endpoints {
   AccessEndpoints access;
   MatchEndpoints matches;
   ProgramEndpoints programs;
+  SceneEndpoint scenes;
   JoinEndpoint join;
   ExperimentEndpoints experiments;
   ImportEndpoint imports;

@@ -71,7 +71,7 @@ std::span<const ApiRoute> get_api_routes() {
       {"POST", "/v1/arenas/{id}/names", kTeacher, kArena,
        call_member<&MatchEndpoints::approve_names>, kNone, kNamesBodyBytesMax},
       {"GET", "/v1/arenas/{id}/scene", kStudent, kArena,
-       call_member<&AccessEndpoints::inspect_scene>},
+       call_member<&SceneEndpoint::inspect_scene>},
       {"GET", "/v1/arenas/{id}/scene/document", kTeacher, kArena,
        call_member<&AccessEndpoints::export_scene>},
       {"GET", "/v1/arenas/{id}/programs", kStudent, kArena,

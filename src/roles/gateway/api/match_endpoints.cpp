@@ -13,19 +13,14 @@ namespace {
 /// Produces what `read` returns for the world after `tick`, or kNotFound if it has no match.
 void read_match_world(ReplayJobs& replays, const ApiCall& call, Tick tick,
                       ReplayJobs::WorldReader read, ResultCallback<Bytes> callback) {
-  static constexpr ByteView kNoMatch = "-";
   replays.read_world(
-      call.claims, {call.arena_id}, tick, /*needs_events=*/false,
-      [read = std::move(read)](const world::World& world) {
-        return world.find_match() ? read(world) : Bytes(kNoMatch);
+      call.claims, make_replay_request(call, tick),
+      [arena_id = call.arena_id, read = std::move(read)](const world::World& world) {
+        return world.find_match() ? read(world)
+                                  : make_error(ErrorCode::kNotFound,
+                                               "the scene of arena_id={} has no match", arena_id);
       },
-      [arena_id = call.arena_id, callback = std::move(callback)](Result<Bytes> bytes) {
-        if (bytes && *bytes == kNoMatch) {
-          bytes =
-              make_error(ErrorCode::kNotFound, "the scene of arena_id={} has no match", arena_id);
-        }
-        callback(std::move(bytes));
-      });
+      std::move(callback));
 }
 
 Bytes format_approved_names(const pb::ApprovedNames& names) {
@@ -49,7 +44,7 @@ void load_match_definition(ReplayJobs& replays, const CallPointer& call,
     match::write_definition(writer, world.find_match()->definition);
     return bytes;
   };
-  read_match_world(replays, *call, {call->arena.verified_tick()}, encode_definition,
+  read_match_world(replays, *call, get_stored_state_tick(call->arena), encode_definition,
                    [call, on_loaded = std::move(on_loaded)](const Result<Bytes>& bytes) {
                      const Result<void> result = bytes.and_then([&](const Bytes& encoding) {
                        ByteReader reader(encoding);

@@ -107,7 +107,7 @@ void ImportJob::advance() {
     check_stored_end();
   } else if (is_step_running_) {
     run_in_background<void>(
-        environment_, [this] { return importer_.run_slice(); },
+        environment_, [this] { return importer_.run_slice(start_slice_timer(environment_)); },
         std::bind_front(&ImportJob::finish_step, shared_from_this()));
   }
 }

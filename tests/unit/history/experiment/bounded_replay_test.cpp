@@ -33,12 +33,16 @@ class ReplaySlices : public testing::Test {
     page_.add_state_hashes(world_.get_hash());
   }
 
-  /// Expects that the replay reproduces every hash.
-  int count_slices() {
+  /// Expects that the replay reproduces every hash. A slice's time passes with the last of
+  /// `check_count` checks.
+  int count_slices(int check_count = 4) {
     BoundedReplay replay(world_.get_tick());
     replay.set_page(page_);
     int slice_count = 0;
-    while (!replay.is_complete() && !replay.needs_page() && replay.run_slice()) {
+    const auto start_timer = [=] {
+      return [count = check_count]() mutable { return --count <= 0; };
+    };
+    while (!replay.is_complete() && !replay.needs_page() && replay.run_slice(start_timer())) {
       ++slice_count;
     }
     EXPECT_TRUE(replay.is_complete());
@@ -72,6 +76,13 @@ TEST_F(ReplaySlices, EndAlthoughNoBodyMoves) {
     close_tick();
   }
   EXPECT_GE(count_slices(), 10);
+}
+
+TEST_F(ReplaySlices, EndAfterOneTickThatTakesTheirTime) {
+  for (int index = 0; index < 100; ++index) {
+    close_tick();
+  }
+  EXPECT_EQ(count_slices(/*check_count=*/1), 100);
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ Result<ImportedArena> import_file(ByteView content, const ImportLimits& limits =
       importer.add_input(part);
       content.remove_prefix(part.size());
     }
-    TICKARENA_RETURN_IF_ERROR(importer.run_slice());
+    TICKARENA_RETURN_IF_ERROR(importer.run_slice([] { return true; }));
   }
   ImportedArena arena{importer.get_record()};
   while (const auto blob = importer.take_blob()) {
