@@ -110,14 +110,14 @@ JointDefinition CommandStream::draw_joint(const Engine& engine, BodyIndex index)
   return joint;
 }
 
-Engine CommandStream::create_engine(uint32_t body_count) {
+Engine CommandStream::create_engine(uint32_t body_count, EngineVersion version) {
   Settings settings{.gravity = to_fixed(0, -10)};
   if (profile_ != Profile::kHeap) {
     settings = {.gravity = draw_vector(0, kGravityMax),
                 .linear_damping = draw_value(to_fixed(2), to_fixed(4), 0, kDampingMax),
                 .angular_damping = draw_value(to_fixed(2), to_fixed(4), 0, kDampingMax)};
   }
-  Engine engine(settings);
+  Engine engine(settings, version);
   for (const Fixed offset : {-kArenaHalfExtent, kArenaHalfExtent}) {
     TICKARENA_ASSERT(engine.create_body(make_wall({offset, 0}, kFixedOne / 2, kArenaHalfExtent)));
     TICKARENA_ASSERT(engine.create_body(make_wall({0, offset}, kArenaHalfExtent, kFixedOne / 2)));

@@ -22,7 +22,7 @@ class CommandStream {
 
   CommandStream(Profile profile, uint64_t seed) : profile_(profile), random_(seed) {}
 
-  [[nodiscard]] Engine create_engine(uint32_t body_count);
+  [[nodiscard]] Engine create_engine(uint32_t body_count, EngineVersion version = kEngineVersion);
 
   /// Issues one tick's commands. Every 300 ticks it stays silent for 120, so that islands sleep.
   void issue_commands(Engine& engine);

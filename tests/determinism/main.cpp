@@ -15,6 +15,7 @@
 #include "determinism/current_hashes.hpp"
 #include "determinism/frozen_budget_runs.hpp"
 #include "determinism/frozen_runs.hpp"
+#include "determinism/version_4_hashes.hpp"
 #include "determinism/world_runs.hpp"
 #include "simulation/physics/instruction_set.hpp"
 #include "simulation/world/upgrade.hpp"
@@ -105,38 +106,48 @@ std::vector<Run> list_frozen_runs() {
   return runs;
 }
 
-/// Returns the runs that end in the newest engine version, in the order of kCurrentHashes.
-std::vector<Run> list_current_runs() {
-  using enum CommandStream::Profile;
-  using enum world::WorldRun::Kind;
-  std::vector<Run> runs;
-  const auto add_stream = [&](CommandStream::Profile profile, uint64_t seed, uint32_t body_count,
-                              uint32_t tick_count) {
-    const auto compute_hash = [=] {
-      CommandStream stream(profile, seed);
-      return compute_stream_hash(stream, stream.create_engine(body_count), tick_count,
-                                 [](Engine& /*engine*/) {});
-    };
-    runs.push_back(
-        {fmt::format("seed={}", seed), compute_hash, tick_count > kShortRunTickCountMax});
+Run make_stream_run(CommandStream::Profile profile, uint64_t seed, uint32_t body_count,
+                    uint32_t tick_count, EngineVersion version) {
+  const auto compute_hash = [=] {
+    CommandStream stream(profile, seed);
+    return compute_stream_hash(stream, stream.create_engine(body_count, version), tick_count,
+                               [](Engine& /*engine*/) {});
   };
-  add_stream(kHeap, 26, 300, 600);
-  add_stream(kFloor, 27, 150, 900);
-  add_stream(kExtreme, 28, 60, 600);
-  add_stream(kHeap, 29, 100, 120);
-  add_stream(kFloor, 30, 80, 200);
-  add_stream(kExtreme, 31, 20, 100);
-  add_stream(kHeap, 32, 10, 200);
-  for (EngineVersion version = kOldestEngineVersion; version <= kNewestEngineVersion; ++version) {
-    runs.push_back(make_world_run({kTopDown, {version, kNewestEngineVersion}}));
-    runs.push_back(make_world_run({kSideView, {version, kNewestEngineVersion}}));
-  }
-  runs.push_back(make_world_run({kLimits, {kNewestEngineVersion, kNewestEngineVersion}}));
-  runs.push_back(make_world_run({kMatch, {kNewestEngineVersion, kNewestEngineVersion}}));
-  for (size_t index = 0; index < std::min(runs.size(), kCurrentHashes.size()); ++index) {
-    runs[index].expected_hash = kCurrentHashes[index];
+  return {fmt::format("seed={}", seed), compute_hash, tick_count > kShortRunTickCountMax};
+}
+
+std::vector<Run> assign_hashes(std::vector<Run> runs, std::span<const uint64_t> hashes) {
+  for (size_t index = 0; index < std::min(runs.size(), hashes.size()); ++index) {
+    runs[index].expected_hash = hashes[index];
   }
   return runs;
+}
+
+std::vector<Run> list_version_4_runs() {
+  using enum CommandStream::Profile;
+  using enum world::WorldRun::Kind;
+  std::vector<Run> runs = {
+      make_stream_run(kHeap, 26, 300, 600, 4),   make_stream_run(kFloor, 27, 150, 900, 4),
+      make_stream_run(kExtreme, 28, 60, 600, 4), make_stream_run(kHeap, 29, 100, 120, 4),
+      make_stream_run(kFloor, 30, 80, 200, 4),   make_stream_run(kExtreme, 31, 20, 100, 4),
+      make_stream_run(kHeap, 32, 10, 200, 4)};
+  for (EngineVersion version = kOldestEngineVersion; version <= 4; ++version) {
+    runs.push_back(make_world_run({kTopDown, {version, 4}}));
+    runs.push_back(make_world_run({kSideView, {version, 4}}));
+  }
+  runs.push_back(make_world_run({kLimits, {4, 4}}));
+  runs.push_back(make_world_run({kMatch, {4, 4}}));
+  return assign_hashes(std::move(runs), kVersion4Hashes);
+}
+
+/// Returns the runs that end in the newest engine version. It shares its kernels with version 4, so
+/// these cover only the upgrades and the rules that differ.
+std::vector<Run> list_current_runs() {
+  using enum world::WorldRun::Kind;
+  return assign_hashes({make_world_run({kSideView, {3, kNewestEngineVersion}}),
+                        make_world_run({kMatch, {4, kNewestEngineVersion}}),
+                        make_world_run({kMatch, {kNewestEngineVersion, kNewestEngineVersion}})},
+                       kCurrentHashes);
 }
 
 void print_current_hashes() {
@@ -161,7 +172,8 @@ bool verify_pinned_runs(const std::string& instruction_set, bool includes_long_r
   TICKARENA_ASSERT(shard_index < shard_count);
   bool is_equal = true;
   size_t run_index = 0;
-  for (const std::vector<Run>& runs : {list_frozen_runs(), list_current_runs()}) {
+  for (const std::vector<Run>& runs :
+       {list_frozen_runs(), list_version_4_runs(), list_current_runs()}) {
     for (const Run& run : runs) {
       if (run_index++ % shard_count != shard_index || (run.is_long && !includes_long_runs)) {
         continue;
@@ -224,13 +236,13 @@ void fuzz_commands(uint64_t seed) {
   }
   Random random(seed);
   const auto body_count = static_cast<uint32_t>(random.draw_below(80));
-  // The newest version gets half of the seeds. The division gives every version both profiles.
-  constexpr uint64_t kFrozenVersionCount = kNewestEngineVersion - kOldestEngineVersion;
+  // The current stepper gets half of the seeds. The division gives every version both profiles.
+  constexpr uint64_t kFrozenVersionCount = kOldestCurrentVersion - kOldestEngineVersion;
   const EngineVersion version =
       kOldestEngineVersion + static_cast<uint32_t>(seed / 8 % (2 * kFrozenVersionCount));
   auto stream = make_fuzz_stream<CommandStream>(seed);
-  if (version >= kNewestEngineVersion) {
-    Engine engine = stream.create_engine(body_count);
+  if (version >= kOldestCurrentVersion) {
+    Engine engine = stream.create_engine(body_count, std::min(version, kNewestEngineVersion));
     fuzz_ticks(engine, stream, 200, random);
     return;
   }

@@ -43,7 +43,7 @@ class EngineUpgradeTest(DeploymentTest):
         source = self.run_and_save_arena(ARENA_ID)
         replay = self.check_replay(source)
         last_tick, engine_version, _ = replay
-        self.assertEqual(engine_version, 4)
+        self.assertEqual(engine_version, 5)
 
         file = self.directory / "all.experiment"
         self.run_json_command("experiment", "export", source, file)
@@ -63,4 +63,4 @@ class EngineUpgradeTest(DeploymentTest):
                 with self.subTest(source=fork_source, tick=tick):
                     fork = self.run_json_command("arena", "fork", fork_source, "--tick", tick)
                     _, engine_version, _ = self.check_replay(self.run_and_save_arena(fork["id"]))
-                    self.assertEqual(engine_version, 4)
+                    self.assertEqual(engine_version, 5)

@@ -4,15 +4,9 @@
 
 namespace tickarena {
 
-/// Two consecutive releases. The newer one adds a cluster version with newer stored formats and a
-/// newer engine. Its formats have this build's rules, but the older one refuses their numbers.
+/// Returns this release, or one that supports only the cluster version of the previous release.
 inline Release make_test_release(bool is_newer) {
-  VersionFormats older = kFirstFormats;
-  --older.engine_version;
-  VersionFormats newer = kFirstFormats;
-  ++newer.partition_format;
-  ++newer.controller_format;
-  return {is_newer ? std::vector{older, newer} : std::vector{older}};
+  return is_newer ? Release{} : Release{{kFirstFormats}};
 }
 
 }  // namespace tickarena

@@ -13,7 +13,10 @@ namespace tickarena {
 
 /// The format of SequencerEntry, SequencerSnapshot and a stored ArenaRecord. Earlier versions are
 /// still read, and their entries are applied by the rules of their version.
-inline constexpr uint32_t kPartitionFormatVersion = 3;
+inline constexpr uint32_t kPartitionFormatVersion = 4;
+/// The oldest format with the present layout of an ArenaRecord. Backups have it, so that a cluster
+/// whose upgrade is not finalized can restore them, also after a rollback.
+inline constexpr uint32_t kBackupRecordFormatVersion = 3;
 
 [[nodiscard]] constexpr bool is_supported_partition_format(uint32_t format_version) {
   return format_version >= 1 && format_version <= kPartitionFormatVersion;
@@ -51,7 +54,7 @@ void retire_start_tick(pb::ArenaRecord& arena, Tick first_tick);
 
 /// Returns what parse_arena_record() reads.
 [[nodiscard]] Bytes serialize_arena_record(const pb::ArenaRecord& arena,
-                                           uint32_t format_version = kPartitionFormatVersion);
+                                           uint32_t format_version = kBackupRecordFormatVersion);
 /// Fails with kCorruptData or kUnsupportedVersion.
 Result<pb::ArenaRecord> parse_arena_record(ByteView content);
 

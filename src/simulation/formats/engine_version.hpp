@@ -11,7 +11,9 @@ namespace tickarena::physics {
 using EngineVersion = uint32_t;
 
 inline constexpr EngineVersion kOldestEngineVersion = 1;
-inline constexpr EngineVersion kNewestEngineVersion = 4;
+/// The versions before this one run in simulation/frozen, and the others in one stepper.
+inline constexpr EngineVersion kOldestCurrentVersion = 4;
+inline constexpr EngineVersion kNewestEngineVersion = 5;
 /// The version of new arenas.
 inline constexpr EngineVersion kEngineVersion = kNewestEngineVersion;
 

@@ -257,15 +257,17 @@ Result<void> read_state(ByteReader& reader, EngineVersion version, State& state)
   return read_pairs(reader, state);
 }
 
-Result<void> read_checkpoint(ByteView checkpoint, EngineVersion expected_version, State& state) {
+Result<void> read_checkpoint(ByteView checkpoint, EngineVersion version_min,
+                             EngineVersion version_max, State& state) {
   ByteReader reader(checkpoint);
-  if (const auto version = reader.read<EngineVersion>();
-      !reader.has_failed() && version != expected_version) {
+  const auto version = reader.read<EngineVersion>();
+  if (!reader.has_failed() && (version < version_min || version > version_max)) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "physics checkpoint has engine_version={}, expected {}", version,
-                      expected_version);
+                      "physics checkpoint has engine_version={}, expected {} to {}", version,
+                      version_min, version_max);
   }
-  const Result<void> result = read_state(reader, expected_version, state);
+  state.version = std::max(version, kOldestCurrentVersion);
+  const Result<void> result = read_state(reader, version, state);
   if (reader.has_failed() || (result && !reader.is_complete())) {
     return make_error(ErrorCode::kCorruptData,
                       "physics checkpoint of size={} is truncated or malformed", checkpoint.size());
@@ -283,7 +285,7 @@ void Engine::save(Bytes& output) const {
   output.reserve(output.size() + 96 * (state.bodies.size() + state.joints.size() + 1) +
                  sizeof(Pair) * state.pair_keys.get_size());
   ByteWriter writer(output);
-  writer.write(kNewestEngineVersion);
+  writer.write(state.version);
   write_settings(writer, state.settings);
   write_fields(writer, state.step_count, state.contact_count,
                static_cast<uint8_t>(state.has_obsolete_pairs));
@@ -319,13 +321,15 @@ void Engine::save(Bytes& output) const {
 
 Result<Engine> Engine::load(ByteView checkpoint) {
   Engine engine{Settings{}};
-  TICKARENA_RETURN_IF_ERROR(read_checkpoint(checkpoint, kNewestEngineVersion, *engine.state_));
+  TICKARENA_RETURN_IF_ERROR(
+      read_checkpoint(checkpoint, kOldestCurrentVersion, kNewestEngineVersion, *engine.state_));
   return engine;
 }
 
 Result<Engine> Engine::load_version_3(ByteView checkpoint) {
   Engine engine{Settings{}};
-  TICKARENA_RETURN_IF_ERROR(read_checkpoint(checkpoint, /*expected_version=*/3, *engine.state_));
+  TICKARENA_RETURN_IF_ERROR(
+      read_checkpoint(checkpoint, /*version_min=*/3, /*version_max=*/3, *engine.state_));
   return engine;
 }
 

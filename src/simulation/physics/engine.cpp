@@ -8,15 +8,26 @@
 
 namespace tickarena::physics {
 
-Engine::Engine(const Settings& settings) : state_(std::make_unique<State>()) {
+Engine::Engine(const Settings& settings, EngineVersion version)
+    : state_(std::make_unique<State>()) {
   TICKARENA_ASSERT(validate_settings(settings).has_value());
+  TICKARENA_ASSERT(version >= kOldestCurrentVersion && version <= kNewestEngineVersion);
   state_->settings = settings;
+  state_->version = version;
 }
 
 Engine::Engine(const Engine& other) : state_(std::make_unique<State>(*other.state_)) {}
 Engine::Engine(Engine&& other) noexcept = default;
 Engine& Engine::operator=(Engine&& other) noexcept = default;
 Engine::~Engine() = default;
+
+EngineVersion Engine::get_version() const {
+  return state_->version;
+}
+
+void Engine::upgrade_to(EngineVersion version) {
+  state_->version = std::max(state_->version, version);
+}
 
 std::span<const BodyIndex> Engine::get_moved_bodies() const {
   return std::span(state_->moved_bodies).first(state_->moved_body_count);

@@ -67,7 +67,7 @@ struct Statistics {
 
 struct State;
 
-/// A deterministic, integer-only 2D rigid-body world of kNewestEngineVersion.
+/// A deterministic, integer-only 2D rigid-body world of kOldestCurrentVersion or later.
 ///
 /// Its state is a function of the sequence of calls alone. One thread at a time
 /// may use an engine, and that thread may change between calls. A BodyIndex argument must name an
@@ -75,12 +75,16 @@ struct State;
 class Engine {
  public:
   /// `settings` must pass validate_settings().
-  explicit Engine(const Settings& settings);
+  explicit Engine(const Settings& settings, EngineVersion version = kEngineVersion);
   /// A copy costs a few memcpy calls, so save() can run on a copy in another thread.
   Engine(const Engine& other);
   Engine(Engine&& other) noexcept;
   Engine& operator=(Engine&& other) noexcept;
   ~Engine();
+
+  [[nodiscard]] EngineVersion get_version() const;
+  /// Keeps the state, and applies the rules of the supported `version` if that is newer.
+  void upgrade_to(EngineVersion version);
 
   /// Assigns ids in sequence from 1. Returns kInvalidArgument or kLimitExceeded.
   /// With `is_asleep`, a dynamic body without velocity sleeps until something wakes it.

@@ -229,6 +229,7 @@ using JointSet = BitSet<kJointCountMax>;
 /// cache lines.
 struct alignas(64) State {
   Settings settings;
+  EngineVersion version = kEngineVersion;
   uint64_t step_count = 0;
   uint32_t contact_count = 0;
   /// See Engine::get_stalled_island_count(). Neither saved nor hashed, because no step reads it.

@@ -95,6 +95,9 @@ std::optional<std::string> compare_pairs(const State& left, const State& right, 
 std::optional<std::string> Engine::find_difference(const Engine& other) const {
   const State& left = *state_;
   const State& right = *other.state_;
+  if (left.version != right.version) {
+    return fmt::format("engine_version is {} and {}", left.version, right.version);
+  }
   // A differing body is the likely cause of any other difference. The engine fields include the
   // array sizes.
   auto difference =

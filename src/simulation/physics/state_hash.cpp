@@ -100,7 +100,7 @@ uint64_t hash_joint_variables(const State& state, uint32_t joint_index) {
 }
 
 uint64_t hash_state(const State& state) {
-  FieldHasher engine_hasher(Domain::kEngine, kNewestEngineVersion);
+  FieldHasher engine_hasher(Domain::kEngine, state.version);
   visit_engine_fields(state, engine_hasher);
   uint64_t hash = engine_hasher.get_hash() + state.resting_hash + state.corruption_hash +
                   hash_scrub_window(state, state.step_count);

@@ -72,7 +72,8 @@ inline StiffnessSelector::Stiffness StiffnessSelector::select_island_stiffness(
   const int64_t factor_max = is_damped_floor(state)
                                  ? std::min<int64_t>(2 * count, kStiffnessFactorMax)
                                  : kStiffnessFactorMax;
-  const int64_t budget = is_damped_floor(state) ? kDampedStiffnessBudget : kStiffnessBudget;
+  const int64_t budget =
+      is_damped_floor(state) && state.version >= 5 ? kDampedStiffnessBudget : kStiffnessBudget;
   const int64_t factor_sum = std::clamp(budget, count, factor_max * count);
   return {.compliance = narrow(kUnitOne * count / factor_sum),
           .iteration_count = narrow((factor_sum + count - 1) / count)};

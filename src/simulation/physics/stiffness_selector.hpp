@@ -14,7 +14,7 @@ struct Workspace;
 inline constexpr int32_t kStiffnessFactorMax = 16;
 /// The sum of the stiffness factors of an island's contacts, unless there are more of those.
 inline constexpr int64_t kStiffnessBudget = 32'768;
-/// The same on a damped floor, where a heap carries no weight.
+/// The same on a damped floor, where a heap carries no weight, from engine version 5 on.
 inline constexpr int64_t kDampedStiffnessBudget = kStiffnessBudget / 2;
 
 /// Removes the bodies that exceed 1 m/s from State::soft_bodies.

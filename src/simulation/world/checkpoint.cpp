@@ -96,7 +96,7 @@ Bytes encode_match_state(const WorldState& state) {
 
 void CurrentWorld::save(Bytes& output) const {
   ByteWriter writer(output);
-  write_format_header(writer, kCheckpointMagic, physics::kNewestEngineVersion);
+  write_format_header(writer, kCheckpointMagic, state_.engine.get_version());
   writer.write_sized_bytes(state_.scene->bytes);
   writer.write(state_.tick.value);
   writer.write(state_.hash);
@@ -122,7 +122,8 @@ void CurrentWorld::save(Bytes& output) const {
 
 Result<CurrentWorld> CurrentWorld::load(ByteView checkpoint) {
   ByteReader reader(checkpoint);
-  TICKARENA_RETURN_IF_ERROR(read_format_header(reader, kCheckpointMagic));
+  const Result<physics::EngineVersion> version = read_format_header(reader, kCheckpointMagic);
+  TICKARENA_RETURN_IF_ERROR(version);
   const ByteView scene_bytes = reader.read_sized_bytes();
   const Result<Scene> scene = decode_scene(scene_bytes);
   TICKARENA_RETURN_IF_ERROR(scene);
@@ -155,6 +156,12 @@ Result<CurrentWorld> CurrentWorld::load(ByteView checkpoint) {
   }
   Result<physics::Engine> engine = physics::Engine::load(reader.get_remaining());
   TICKARENA_RETURN_IF_ERROR(engine);
+  if (engine->get_version() != *version || scene->engine_version > *version) {
+    return make_error(
+        ErrorCode::kCorruptData,
+        "the checkpoint has engine_version={}, but its stepper has {} and its scene {}", *version,
+        engine->get_version(), scene->engine_version);
+  }
   state.engine = std::move(*engine);
   TICKARENA_RETURN_IF_ERROR(validate_references(state));
   CurrentWorld world(std::move(state));

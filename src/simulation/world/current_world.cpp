@@ -68,12 +68,15 @@ uint64_t pack_controls(const Controls& controls) {
          uint64_t{permissions.joint_quota} << 32 | uint64_t{controls.is_drive_only} << 5;
 }
 
-bool is_supported_upgrade(const TickCommand& command) {
-  const auto version = decode_engine_upgrade(command.sender, command.data);
-  return version && physics::validate_engine_version(*version);
-}
-
 }  // namespace
+
+std::optional<physics::EngineVersion> find_engine_upgrade(std::span<const TickCommand> commands) {
+  if (commands.empty()) {
+    return std::nullopt;
+  }
+  const auto version = decode_engine_upgrade(commands.back().sender, commands.back().data);
+  return version && physics::validate_engine_version(*version) ? version : std::nullopt;
+}
 
 Result<CurrentWorld> CurrentWorld::create(ByteView scene_bytes) {
   if (is_checkpoint(scene_bytes)) {
@@ -83,7 +86,7 @@ Result<CurrentWorld> CurrentWorld::create(ByteView scene_bytes) {
   TICKARENA_RETURN_IF_ERROR(scene);
   WorldState state{
       .scene = store_scene(scene_bytes, *scene),
-      .engine = physics::Engine(scene->settings),
+      .engine = physics::Engine(scene->settings, scene->engine_version),
       .hash = hash_bytes(scene_bytes),
       .controls = {.permissions = scene->permissions, .is_drive_only = scene->is_drive_only}};
   TICKARENA_RETURN_IF_ERROR(populate_scene(*scene, state));
@@ -115,10 +118,13 @@ void CurrentWorld::apply_commands(std::span<const TickCommand> commands, size_t 
       state_.match->tick_events.clear();
     }
     state_.tick = state_.tick.next();
-    const bool has_upgrade = !commands.empty() && is_supported_upgrade(commands.back());
-    // The views of a frozen world list no motors.
-    events_.has_motor_changes = has_upgrade;
-    open_tick_ = OpenTick{.upgrade_count = has_upgrade ? 1U : 0U, .is_step_requested = false};
+    const std::optional<physics::EngineVersion> upgrade = find_engine_upgrade(commands);
+    if (upgrade) {
+      state_.engine.upgrade_to(*upgrade);
+      // The views of earlier versions list no motors.
+      events_.has_motor_changes = true;
+    }
+    open_tick_ = OpenTick{.upgrade_count = upgrade ? 1U : 0U, .is_step_requested = false};
   }
   CommandExecutor executor(state_, events_, open_tick_->is_step_requested);
   end_index = std::min(end_index, commands.size() - open_tick_->upgrade_count);

@@ -5,6 +5,10 @@
 
 namespace tickarena::world {
 
+/// Returns the supported version to which a tick with these `commands` changes.
+[[nodiscard]] std::optional<physics::EngineVersion> find_engine_upgrade(
+    std::span<const TickCommand> commands);
+
 /// A world of the newest engine version. World documents the methods.
 class CurrentWorld {
  public:

@@ -17,7 +17,8 @@ auto EngineView::read_engine(Reader read) const {
 }
 
 physics::EngineVersion EngineView::get_version() const {
-  return current_engine_ != nullptr ? physics::kNewestEngineVersion : frozen_engine_->get_version();
+  return current_engine_ != nullptr ? current_engine_->get_version()
+                                    : frozen_engine_->get_version();
 }
 
 physics::Settings EngineView::get_settings() const {

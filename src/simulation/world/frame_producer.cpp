@@ -164,10 +164,9 @@ void describe_extensions(const world::World& world, bool is_complete,
                                                world.get_tick(), world.get_controls().is_paused));
   extensions.push_back(
       {view::ExtensionId::kDriveOnly, world.get_controls().is_drive_only ? "\1" : ""});
-  if (is_complete || world.get_events().has_motor_changes) {
-    if (const physics::Engine* engine = world.get_engine().find_current_engine()) {
-      extensions.push_back(describe_motors(*engine));
-    }
+  if ((is_complete || world.get_events().has_motor_changes) &&
+      world.get_engine().get_version() >= 5) {
+    extensions.push_back(describe_motors(*world.get_engine().find_current_engine()));
   }
   if (const auto reference = world.find_match()) {
     world::append_match_extensions(*reference, is_complete, extensions);

@@ -11,7 +11,7 @@ class World;
 
 namespace tickarena::world {
 
-inline constexpr physics::EngineVersion kNewestFrozenVersion = 3;
+inline constexpr physics::EngineVersion kNewestFrozenVersion = physics::kOldestCurrentVersion - 1;
 
 /// Gives a world of simulation/frozen the methods and types of World.
 class FrozenWorld {

@@ -134,7 +134,8 @@ std::optional<StartPose> find_waiting_pose(const WorldState& state, ParticipantI
   constexpr physics::Fixed kInset = physics::to_fixed(0.6);
   const match::Player* player = state.match ? state.match->scoreboard.find_player(owner) : nullptr;
   const Rectangle& bounds = state.scene->bounds;
-  if (player == nullptr || player->status != match::PlayerStatus::kWaiting ||
+  if (state.engine.get_version() < 5 || player == nullptr ||
+      player->status != match::PlayerStatus::kWaiting ||
       state.match->scoreboard.status.phase == match::Phase::kFinished ||
       bounds.minimum.y + kInset > bounds.maximum.y - kInset) {
     return std::nullopt;

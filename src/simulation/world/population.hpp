@@ -19,8 +19,8 @@ namespace tickarena::world {
                                        SpecifiedAnchors anchors, physics::JointDefinition& joint);
 
 /// Creates the rover of `owner` at a free position, or at an occupied one if it finds none. It
-/// leaves the scene's rover area if that admits no further body. A player who waits for the next
-/// round gets a start, but appears at the edge of the scene.
+/// leaves the scene's rover area if that admits no further body. From engine version 5 on, a player
+/// who waits for the next round gets a start, but appears at the edge of the scene.
 [[nodiscard]] Result<BodyId> create_rover(ParticipantId owner, WorldState& state);
 
 /// Replaces the start of a rover whose owner changed teams, and returns it.

@@ -1,7 +1,5 @@
 #include "simulation/world/world.hpp"
 
-#include "simulation/formats/engine_upgrade.hpp"
-
 namespace tickarena::world {
 namespace {
 
@@ -41,9 +39,7 @@ void World::apply_commands(std::span<const TickCommand> commands, size_t end_ind
 
 void World::upgrade_if_logged(std::span<const TickCommand> commands) {
   const auto* frozen_world = std::get_if<FrozenWorld>(&world_);
-  if (frozen_world != nullptr && !commands.empty() &&
-      decode_engine_upgrade(commands.back().sender, commands.back().data) ==
-          physics::kNewestEngineVersion) {
+  if (frozen_world != nullptr && find_engine_upgrade(commands) > kNewestFrozenVersion) {
     // Otherwise the frozen world fails the command as invalid.
     if (std::optional<WorldState> state = frozen_world->create_upgraded_state()) {
       world_ = CurrentWorld(std::move(*state));

@@ -19,7 +19,7 @@ def load_page_class():
 
 
 async def fetch_page(api, arena_id, first_tick):
-    path = f"/v1/arenas/{arena_id}/history?from_tick={first_tick}&limit=600&engine_version_max=4"
+    path = f"/v1/arenas/{arena_id}/history?from_tick={first_tick}&limit=600&engine_version_max=5"
     return load_page_class().FromString(await api.fetch_bytes("GET", path))
 
 

@@ -91,7 +91,7 @@ struct LeaderContext {
 
   /// Returns the format of a record that leaves the log, which a rolled back release must read.
   [[nodiscard]] uint32_t get_record_format() const {
-    return std::min(node.cluster.get_formats().partition_format, kPartitionFormatVersion);
+    return node.cluster.get_formats().partition_format;
   }
 
   void set_entry_header(pb::SequencerEntry& entry) const {

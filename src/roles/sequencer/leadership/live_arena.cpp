@@ -15,8 +15,8 @@
 namespace tickarena {
 namespace {
 
-static_assert(kFirstFormats.engine_version == physics::kEngineVersion &&
-                  kFirstFormats.partition_format == kPartitionFormatVersion,
+static_assert(kSecondFormats.engine_version == physics::kEngineVersion &&
+                  kSecondFormats.partition_format == kPartitionFormatVersion,
               "a new engine or format needs a new cluster version in base/release.hpp");
 
 /// No tick closes while this many committed ticks are unverified.

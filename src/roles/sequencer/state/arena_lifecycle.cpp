@@ -268,8 +268,7 @@ void ArenaLifecycle::archive_arena(ArenaId arena_id, const pb::ArenaArchival& ar
   }
   table_.get_catalog().insert_arena(archived);
   // The entry's version, so that a replay of the WAL writes the bytes that other members hold.
-  blobs_.write(record_name, serialize_arena_record(*arena, std::min(table_.get_entry_version(),
-                                                                    kPartitionFormatVersion)));
+  blobs_.write(record_name, serialize_arena_record(*arena, table_.get_entry_version()));
   table_.erase_arena(*arena);
 }
 

@@ -36,21 +36,26 @@ HttpResponse send_admin_request(ClassroomCluster& test, const std::string& metho
   return response->value();
 }
 
+constexpr const char* kRestoreTarget = "/v1/restore/record?partition_id=1";
+
+Bytes make_backup_record(const VersionFormats& formats) {
+  pb::ArenaRecord record;
+  record.set_first_tick(1);
+  record.mutable_tail()->set_first_tick(1);
+  record.mutable_properties()->set_idempotency_key("key");
+  record.mutable_properties()->set_engine_version(formats.engine_version);
+  return serialize_arena_record(record);
+}
+
 /// Returns the requests that would bring data of the newest engine into another cluster.
 std::vector<std::pair<std::string, Bytes>> make_newer_uploads() {
   ClassroomCluster source(2, {}, 1);
   const std::string arena = fmt::format("/v1/arenas/{}", source.arena_ids[0]);
   EXPECT_EQ(send_admin_request(source, "POST", arena + "/experiments", R"({"name": "run"})").status,
             201);
-  pb::ArenaRecord record;
-  record.set_first_tick(1);
-  record.mutable_tail()->set_first_tick(1);
-  record.mutable_properties()->set_idempotency_key("key");
-  record.mutable_properties()->set_engine_version(kFirstFormats.engine_version);
   return {
       {"/v1/experiments", send_admin_request(source, "GET", arena + "/experiments/1/file").body},
-      {"/v1/restore/record?partition_id=1", serialize_arena_record(record)},
-      {"/v1/arenas", fmt::format(R"({{"name": "match", "scene": {}}})", kMatchSceneDocument)}};
+      {kRestoreTarget, make_backup_record(kSecondFormats)}};
 }
 
 class RollingUpgrade : public testing::Test {
@@ -106,11 +111,11 @@ class RollingUpgrade : public testing::Test {
 TEST_F(RollingUpgrade, RollsForwardAndBackAndIsFinalized) {
   for (const bool is_newer : {true, false, true}) {
     roll_to(is_newer);
-    expect_engine_version(3);
+    expect_engine_version(4);
   }
   EXPECT_THAT(finalize_upgrade().body, HasSubstr(R"("cluster_version":6)"));
   EXPECT_LE(test_.measure_gap_ms(3s), 100);
-  expect_engine_version(4);
+  expect_engine_version(5);
   // The snapshots and entries of the newer formats load again.
   roll_to(/*is_newer=*/true);
 }
@@ -129,6 +134,15 @@ TEST_F(RollingUpgrade, DataOfTheNewerEngineEntersOnlyAfterTheFinalization) {
   }
 }
 
+TEST_F(RollingUpgrade, MatchesAndBackupRecordsHaveTheOlderVersionsBeforeTheFinalization) {
+  roll_to(/*is_newer=*/true);
+  EXPECT_THAT(send_request("POST", "/v1/arenas",
+                           fmt::format(R"({{"name": "match", "scene": {}}})", kMatchSceneDocument))
+                  .body,
+              HasSubstr(R"("engine_version":4)"));
+  EXPECT_LT(send_request("POST", kRestoreTarget, make_backup_record(kFirstFormats)).status, 300);
+}
+
 TEST_F(RollingUpgrade, FinalizationWaitsForANodeThatIsDown) {
   roll_to(/*is_newer=*/true);
   dst::SimulatedNode& simulator = *test_.cluster.select_nodes(NodeRole::kSimulator).front();
@@ -137,7 +151,7 @@ TEST_F(RollingUpgrade, FinalizationWaitsForANodeThatIsDown) {
   const HttpResponse response = finalize_upgrade();
   EXPECT_EQ(response.status, 409);
   EXPECT_THAT(response.body, HasSubstr(fmt::format("node_id={}", simulator.config.node_id)));
-  expect_engine_version(3);
+  expect_engine_version(4);
 }
 
 TEST_F(RollingUpgrade, NodesThatRollBackDuringTheFinalizationAreRefused) {

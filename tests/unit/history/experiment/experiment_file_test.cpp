@@ -157,10 +157,11 @@ TEST_F(ExperimentFile, ImportYieldsAValidArenaWithAllItsBlobs) {
   }
   arena.record.mutable_properties()->set_idempotency_key("key");
   EXPECT_TRUE(parse_restored_record(serialize_arena_record(arena.record)));
-  EXPECT_EQ(parse_restored_record(serialize_arena_record(arena.record), kPartitionFormatVersion - 1)
-                .error()
-                .code,
-            ErrorCode::kUnsupportedVersion);
+  EXPECT_EQ(
+      parse_restored_record(serialize_arena_record(arena.record), kBackupRecordFormatVersion - 1)
+          .error()
+          .code,
+      ErrorCode::kUnsupportedVersion);
   arena.record.add_segment_first_ticks(5);
   EXPECT_FALSE(parse_restored_record(serialize_arena_record(arena.record)));
 }

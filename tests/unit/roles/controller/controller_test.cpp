@@ -98,7 +98,7 @@ class ControllerTest : public testing::Test {
 
 TEST_F(ControllerTest, RecordOfAnUnknownVersionStopsTheControllerAndIsKeptAcrossARestart) {
   pb::ControllerUpdate update;
-  update.set_format_version(4);
+  update.set_format_version(5);
   const NodeId leader_id = get_router_view().find_leader(kControllerPartitionId).value();
   ASSERT_TRUE(
       nodes[leader_id.value].log_host->propose(kControllerPartitionId, update.SerializeAsString()));

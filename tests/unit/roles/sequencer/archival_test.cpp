@@ -309,9 +309,9 @@ TEST(StoredFormats, PartitionFileAndArenaRecordOfAnUnknownVersionAreRefused) {
             "log/partition-0001: version=3 is not in the supported range 1 to 2");
 
   pb::ArenaRecord arena;
-  arena.set_format_version(4);
+  arena.set_format_version(5);
   EXPECT_EQ(parse_arena_record(arena.SerializeAsString()).error().message,
-            "arena record has format_version=4, expected 1 to 3");
+            "arena record has format_version=5, expected 1 to 4");
 }
 
 }  // namespace

@@ -73,8 +73,10 @@ TEST_F(MotorList, FollowsEveryCommandThatAddsOrRemovesAMotor) {
   EXPECT_THAT(get_motor_ids(), ElementsAre(JointId{5}));
 }
 
-TEST_F(MotorList, BeginsAtTheUpgradeOfAFrozenWorld) {
+TEST_F(MotorList, BeginsAtTheUpgradeToVersion5) {
   create_world(kNewestFrozenVersion);
+  EXPECT_THAT(get_motor_ids(), IsEmpty());
+  run_tick({{}, false, encode_engine_upgrade(4)});
   EXPECT_THAT(get_motor_ids(), IsEmpty());
   run_tick({{}, false, encode_engine_upgrade(physics::kNewestEngineVersion)});
   EXPECT_THAT(get_motor_ids(), ElementsAre(JointId{2}));

@@ -68,12 +68,12 @@ TEST(SceneBodies, AreRecordedByTheNewestVersionAndRightOrUnknownInOlderOnes) {
       check_random_history(version, seed % 2 == 0, seed, counts);
     }
     EXPECT_GT(counts.known_count, counts.unknown_count) << version;
-    EXPECT_EQ(counts.unknown_count == 0, version == physics::kNewestEngineVersion) << version;
+    EXPECT_EQ(counts.unknown_count == 0, version > kNewestFrozenVersion) << version;
   }
 }
 
 TEST(SceneBodies, SpawnedCopyOfAnOldSceneIsNotReportedInAFork) {
-  for (physics::EngineVersion version = 1; version < physics::kNewestEngineVersion; ++version) {
+  for (physics::EngineVersion version = 1; version <= kNewestFrozenVersion; ++version) {
     Scene scene{.engine_version = version,
                 .bounds = {physics::to_fixed(-50, -50), physics::to_fixed(50, 50)},
                 .bodies = {make_crate(-3), make_crate(-1)}};
