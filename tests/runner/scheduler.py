@@ -1,4 +1,4 @@
-"""Runs a graph of jobs on the available cores, the longest first."""
+"""Runs a graph of jobs on the available cores, the longest first, and those with deadlines last."""
 
 import dataclasses
 import enum
@@ -27,7 +27,8 @@ class Job:
     name: str
     command: Sequence[str]
     core_count: int = 1
-    # A job with deadlines shares its cores only with idle-priority jobs, which all others are.
+    # A job with deadlines has its own cores, and starts once all jobs without deadlines have ended.
+    # Only other jobs with deadlines may depend on it.
     has_deadlines: bool = False
     # Whether the job gets its own network, mount and process namespaces.
     is_isolated: bool = True
@@ -132,6 +133,9 @@ class Scheduler:
     def start_ready_jobs(self) -> None:
         # No job overtakes one of its queue that waits for cores, which could otherwise starve.
         blocked_queues: set[Queue] = set()
+        running_jobs = [running.job for running in self.running_jobs.values()]
+        if not all(job.has_deadlines for job in [*self.pending_jobs, *running_jobs]):
+            blocked_queues.add(Queue.DEADLINES)
         for job in sorted(self.pending_jobs, key=self.get_priority, reverse=True):
             if not all(dependency in self.results for dependency in job.dependencies):
                 continue
@@ -149,12 +153,10 @@ class Scheduler:
 
     def start_job(self, job: Job, core_count: int) -> None:
         reserved_cores = []
+        command = ["timeout", "--verbose", "--signal=KILL", str(job.timeout_s)]
         if job.has_deadlines:
             reserved_cores = [self.free_cores.pop() for _ in range(core_count)]
-            command = ["taskset", "--cpu-list", ",".join(map(str, reserved_cores))]
-        else:
-            command = ["chrt", "--idle", "0"]
-        command += ["timeout", "--verbose", "--signal=KILL", str(job.timeout_s)]
+            command += ["taskset", "--cpu-list", ",".join(map(str, reserved_cores))]
         # nproc reports OMP_NUM_THREADS.
         environment = {**os.environ, **job.environment, "OMP_NUM_THREADS": str(core_count)}
         if job.is_isolated:
@@ -163,7 +165,8 @@ class Scheduler:
         log_path = self.get_log_path(job)
         log_path.parent.mkdir(parents=True, exist_ok=True)
         with log_path.open("wb") as log_file:
-            # A new session would be a scheduling group of its own, which defeats idle priority.
+            # Linux schedules sessions as groups, and Chromium starts one. A test's servers need
+            # their own to get an equal share.
             process = subprocess.Popen(
                 [*command, *job.command],
                 cwd=job.directory,
@@ -171,7 +174,8 @@ class Scheduler:
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=subprocess.STDOUT,
-                process_group=0,
+                start_new_session=job.has_deadlines,
+                process_group=None if job.has_deadlines else 0,
             )
         self.running_jobs[process.pid] = RunningJob(job, process, reserved_cores, time.monotonic())
 

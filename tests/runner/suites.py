@@ -30,12 +30,11 @@ def make_build_job(preset: str, target: str, core_count: int) -> Job:
 
 
 # These three run in sequence, because they share the directory build/release.
-BUILD_PRODUCT = Job("build/product", ["scripts/build"], CORE_COUNT, True, is_isolated=False)
+BUILD_PRODUCT = Job("build/product", ["scripts/build"], CORE_COUNT, is_isolated=False)
 INSTALL_PYTHON_SDK = Job(
     "build/python_sdk",
     ["node", "-e", "import('./tests/e2e/python.js').then((module) => module.installPythonSdk())"],
     core_count=4,
-    has_deadlines=True,
     is_isolated=False,
     dependencies=[BUILD_PRODUCT],
 )
@@ -43,7 +42,6 @@ BUILD_TESTS = Job(
     "build/tests",
     ["cmake", "--build", "build/release", "-j", str(HALF_CORE_COUNT)],
     HALF_CORE_COUNT,
-    has_deadlines=True,
     is_isolated=False,
     dependencies=[INSTALL_PYTHON_SDK],
 )

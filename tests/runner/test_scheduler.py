@@ -39,6 +39,16 @@ class SchedulerTest(unittest.TestCase):
         exit_codes = self.run_jobs(*jobs, durations_s={"b": 90, "c": 60})
         self.assertEqual(list(exit_codes), ["b", "c", "a"])
 
+    def test_job_with_deadlines_starts_after_all_others(self):
+        options = {"directory": self.directory}
+        sweep = Job("sweep", ["sh", "-c", "sleep 0.5; touch swept"], **options)
+        exit_codes = self.run_jobs(
+            Job("timed", ["test", "-e", "swept"], has_deadlines=True, **options),
+            Job("listing", ["true"], list_successors=lambda: [sweep]),
+            durations_s={"timed": 90},
+        )
+        self.assertEqual(exit_codes, {"listing": 0, "sweep": 0, "timed": 0})
+
     @unittest.skipIf(len(os.sched_getaffinity(0)) < 2, "needs two cores")
     def test_concurrent_jobs_share_no_core_or_network(self):
         script = (
