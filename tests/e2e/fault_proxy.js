@@ -6,6 +6,7 @@ import { finished } from "node:stream/promises";
 /**
  * Returns a proxy for the joins and WebSockets of `clusterLink`, whose `link` leads through it.
  * Set `handleRequest` or `handleUpgrade` to answer those, or `isRefusing` to refuse WebSockets.
+ * Set `delayMs` to delay all that clients send on later WebSockets.
  * `holdConnections()` delays what clients send on their open WebSockets, as TCP does in an outage, and
  * returns a function that delivers it, even if the client has closed its socket since.
  */
@@ -54,7 +55,12 @@ export async function startFaultProxy(t, clusterLink) {
     const headers = Object.entries(request.headers).map(([name, value]) => `${name}: ${value}\r\n`);
     router.write(`GET /v1/view HTTP/1.1\r\n${headers.join("")}\r\n`);
     routersByClient.set(client, router);
-    client.pipe(router).pipe(client);
+    router.pipe(client);
+    if (proxy.delayMs) {
+      client.on("data", (chunk) => setTimeout(() => router.write(chunk), proxy.delayMs));
+    } else {
+      client.pipe(router);
+    }
     const closeBoth = () =>
       routersByClient.delete(client) && [client, router].forEach((socket) => socket.destroySoon());
     [client, router].forEach((socket) => socket.on("error", closeBoth).on("close", closeBoth));

@@ -1,9 +1,12 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { promisify } from "node:util";
 import { formatCsv, joinArena, loadReplay } from "tickarena";
 import { getRepositoryPath, startCluster, TIMEOUT_MS, waitUntil } from "./cluster.js";
+import { startFaultProxy } from "./fault_proxy.js";
 import { installPythonSdk, runPython } from "./python.js";
 
 let cluster;
@@ -60,6 +63,22 @@ test("Python example drive_to_point arrives although every server is killed", as
   assert.match((await example).stdout, /^Arrived/);
   await waitUntil(() => Math.hypot(findRover().x - 3, findRover().y - 2) < 0.5);
 });
+
+for (const [language, run] of Object.entries({
+  Python: (link) => runExample("drive_to_point", link),
+  JavaScript: (link) =>
+    promisify(execFile)(
+      process.execPath,
+      [getRepositoryPath("sdk/typescript/examples/drive_to_point.js"), link],
+      { timeout: TIMEOUT_MS },
+    ),
+})) {
+  test(`${language} example drive_to_point arrives on a round trip of 450 ms`, async (t) => {
+    const links = await cluster.createArena({ kind: "empty" });
+    const proxy = Object.assign(await startFaultProxy(t, links.student), { delayMs: 450 });
+    assert.match((await run(proxy.link)).stdout, /^Arrived/);
+  });
+}
 
 test("both SDKs write a body's whole name to CSV", async () => {
   const name = "\ufeffa\0b";
