@@ -25,13 +25,28 @@ export function useClusterAndBrowser() {
   return fixture;
 }
 
+/** Returns a profile whose pages draw 4 frames per second, since a test machine has no GPU. */
+export async function createContext(browser, options = {}) {
+  const context = await browser.newContext({ viewport: { width: 1280, height: 720 }, ...options });
+  context.setDefaultTimeout(TIMEOUT_MS);
+  await context.addInitScript(() => {
+    const requestFrame = requestAnimationFrame;
+    window.requestAnimationFrame = (callback) => setTimeout(() => requestFrame(callback), 250);
+  });
+  return context;
+}
+
+/** Waits until the page has drawn its current state. */
+export function waitForFrame(page) {
+  return page.evaluate(() => new Promise((resolve) => requestAnimationFrame(resolve)));
+}
+
 /**
  * Returns a function that opens links as windows of one browser profile. The test fails if a page
  * logs an error or requests anything from a host other than loopback.
  */
 export async function createProfile(test, browser, options = {}) {
-  const context = await browser.newContext({ viewport: { width: 1280, height: 720 }, ...options });
-  context.setDefaultTimeout(TIMEOUT_MS);
+  const context = await createContext(browser, options);
   const problems = [];
   context.on("weberror", (event) => problems.push(event.error().stack));
   context.on("console", (message) => {
@@ -114,7 +129,8 @@ export function waitForText(page, text) {
 }
 
 /** Returns the page coordinates of a point of the world. */
-export function toPagePoint(page, point) {
+export async function toPagePoint(page, point) {
+  await waitForFrame(page);
   return page.evaluate((worldPoint) => {
     const { x, y } = camera.toScreen(worldPoint);
     const { left, top } = document.querySelector("#stage").getBoundingClientRect();
@@ -140,6 +156,7 @@ export async function readPixel(page, point) {
   );
 }
 
-export function saveScreenshot(page, name) {
+export async function saveScreenshot(page, name) {
+  await waitForFrame(page);
   return page.screenshot({ path: getRepositoryPath(`test-results/${name}.png`) });
 }

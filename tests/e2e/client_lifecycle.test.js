@@ -63,41 +63,70 @@ async function expectSpawnedBody(t, links, run) {
   await waitUntil(() => spectator.getBodies().some(({ shape }) => shape === "circle"));
 }
 
-test("Python: the view stays live while an asyncio task computes between sleeps of 0 s", async () => {
-  const { student } = await cluster.createArena({ kind: "empty" });
-  const source = `
+/**
+ * `source` prints the Unix times at which its view was not live. That is the right status only if
+ * the cluster stalled, so an idle client must have had it too.
+ */
+async function expectLiveView(t, source) {
+  const { student, spectator } = await cluster.createArena({ kind: "empty" });
+  const observer = await joinForTest(t, spectator);
+  await waitUntil(() => observer.status === "live");
+  const stalls = [];
+  observer.on("status", () => {
+    const time = Date.now() / 1000;
+    if (stalls.at(-1)?.endTime === Infinity) {
+      stalls.at(-1).endTime = time;
+    }
+    if (observer.status !== "live") {
+      stalls.push({ startTime: time, endTime: Infinity });
+    }
+  });
+  const isNearStall = (time) =>
+    stalls.some(({ startTime, endTime }) => time > startTime - 0.5 && time < endTime + 0.5);
+  const staleTimes = await runProgram("Python", source, student);
+  assert.deepEqual(
+    staleTimes.filter((time) => !isNearStall(time)),
+    [],
+  );
+}
+
+test("Python: the view stays live while an asyncio task computes between sleeps of 0 s", (t) =>
+  expectLiveView(
+    t,
+    `
 import time
 async def main():
     async with await tickarena.join_arena_async(sys.argv[1], timeout_s=60) as arena:
         await arena.wait_for_tick(30)
-        statuses, deadline = set(), time.monotonic() + 6
+        stale_times, deadline = [], time.monotonic() + 6
         while time.monotonic() < deadline:
             for _ in range(20):
                 sum(range(100_000))
                 await asyncio.sleep(0)
-            statuses.add(arena.status)
-        print(sorted(statuses))
-asyncio.run(main())`;
-  assert.deepEqual(await runProgram("Python", source, student), ["live"]);
-});
+            if arena.status != "live":
+                stale_times.append(time.time())
+        print(stale_times)
+asyncio.run(main())`,
+  ));
 
-test("Python: the view stays live while five threads compute", async () => {
-  const { student } = await cluster.createArena({ kind: "empty" });
-  const source = `
+test("Python: the view stays live while five threads compute", (t) =>
+  expectLiveView(
+    t,
+    `
 import time
 def compute_until(deadline):
-    statuses = set()
+    stale_times = []
     while time.monotonic() < deadline:
         sum(index * index for index in range(500_000))
         arena.drive(1, -1)
-        statuses.add(arena.status)
-    return statuses
+        if arena.status != "live":
+            stale_times.append(time.time())
+    return stale_times
 with join() as arena, ThreadPoolExecutor(5) as pool:
     arena.enable_sensors([0])
     arena.wait_for_tick(30)
-    print(sorted(set().union(*pool.map(compute_until, [time.monotonic() + 6] * 5))))`;
-  assert.deepEqual(await runProgram("Python", source, student), ["live"]);
-});
+    print(sum(pool.map(compute_until, [time.monotonic() + 6] * 5), []))`,
+  ));
 
 testPrograms(
   "close() delivers an earlier command",

@@ -5,12 +5,12 @@ import { pipeline } from "node:stream";
 import { test } from "node:test";
 import {
   clickButton,
+  createContext,
   joinInBrowser,
   saveScreenshot,
   useClusterAndBrowser,
   waitForStatus,
 } from "./browser.js";
-import { TIMEOUT_MS } from "./cluster.js";
 
 const fixture = useClusterAndBrowser();
 
@@ -52,9 +52,8 @@ test("an example drives the student's own rover, and the draft survives a reload
 async function openCodePanelThroughProxy(t) {
   const links = await fixture.cluster.createArena({ kind: "empty" });
   // The request interception of joinInBrowser() would disable the HTTP cache.
-  const context = await fixture.browser.newContext();
+  const context = await createContext(fixture.browser);
   t.after(() => context.close());
-  context.setDefaultTimeout(TIMEOUT_MS);
   const link = new URL(`${links.student}&name=Ada`);
   const gatewayPort = link.port;
   const sockets = [];

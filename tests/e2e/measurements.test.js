@@ -43,7 +43,8 @@ test("a pause does not change the measured gravity, and both CSV writers agree",
 test("a student returns a rover, moves a motor, and can be limited to driving", async (t) => {
   const links = await cluster.createArena({
     bodies: [
-      { name: "post", type: "static", radius: 0.1, position: [0, 5] },
+      // The bodies do not touch, so the arm is still at rest when the joint is created.
+      { name: "post", type: "static", radius: 0.1, position: [-1, 5] },
       { name: "arm", size: [2, 0.5], position: [1, 5], angle: 0.3 },
     ],
     rover_starts: [{ position: [-5, 0] }],

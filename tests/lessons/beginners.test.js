@@ -22,16 +22,8 @@ const LESSONS = [
   { kind: "maze_race", language: "JavaScript", text: "ROOM_WIDTH", screen: LAPTOP },
 ];
 
-/** A test machine has no GPU, so the page draws 4 frames per second. */
-function limitFrameRate() {
-  const requestFrame = requestAnimationFrame;
-  window.requestAnimationFrame = (callback) => setTimeout(() => requestFrame(callback), 250);
-}
-
 async function openLivePage(t, browser, link, screen) {
-  const page = await (await createProfile(t, browser, screen))("about:blank");
-  await page.addInitScript(limitFrameRate);
-  await page.goto(link);
+  const page = await (await createProfile(t, browser, screen))(link);
   await waitForStatus(page, "Live");
   return page;
 }

@@ -26,14 +26,8 @@ async function joinInNode(t, link, name) {
   return arena;
 }
 
-/** Opens a live page that draws 4 frames per second, since a test machine has no GPU. */
 async function openLivePage(t, link, viewport = { width: 1280, height: 720 }) {
-  const page = await (await createProfile(t, fixture.browser, { viewport }))("about:blank");
-  await page.addInitScript(() => {
-    const requestFrame = requestAnimationFrame;
-    window.requestAnimationFrame = (callback) => setTimeout(() => requestFrame(callback), 250);
-  });
-  await page.goto(link);
+  const page = await (await createProfile(t, fixture.browser, { viewport }))(link);
   await waitForStatus(page, "Live");
   return page;
 }
