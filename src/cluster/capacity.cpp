@@ -87,7 +87,6 @@ Capacity compute_capacity(std::span<const LoadedNode> nodes) {
   Capacity capacity{.memory_mib = sum_memory(nodes)};
   std::map<std::string_view, ZoneCapacity> zones;
   std::vector<uint32_t> congestion_durations_ms;
-  double other_role_core_count = 0;
   for (const auto& [entry, load, simulator_load] : nodes) {
     if (entry->description().role() != pb::NODE_ROLE_SIMULATOR) {
       continue;
@@ -110,7 +109,6 @@ Capacity compute_capacity(std::span<const LoadedNode> nodes) {
       limit =
           std::min(limit, kCpuSetUtilizationMax * core_count / usage.simulator_count - other_share);
       zone.other_role_core_count += other_share;
-      other_role_core_count += other_share;
     }
     zone.core_limit += limit;
     capacity.cores.limit += limit;
@@ -121,8 +119,7 @@ Capacity compute_capacity(std::span<const LoadedNode> nodes) {
     capacity.replica_count += load->replica_count();
     congestion_durations_ms.push_back(simulator_load->congestion_duration_ms());
   }
-  if (!congestion_durations_ms.empty() && 2 * (capacity.cores.reserved + other_role_core_count) >
-                                              capacity.cores.limit + other_role_core_count) {
+  if (!congestion_durations_ms.empty()) {
     std::ranges::sort(congestion_durations_ms);
     capacity.congestion_duration =
         congestion_durations_ms[(congestion_durations_ms.size() - 1) / 2] * 1ms;

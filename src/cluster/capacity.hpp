@@ -35,8 +35,7 @@ struct Capacity {
   Budget memory_mib{.limit = std::numeric_limits<double>::infinity()};
   /// True while memory or the sequencer's own thread admits no arena.
   bool is_closed = false;
-  /// For how long most simulators' ticks have been queueing. 0 while the cluster uses less than
-  /// half of its limit, since fewer arenas would not end that delay.
+  /// For how long most simulators' ticks have been queueing; see CongestionMeter.
   Duration congestion_duration{};
   /// False in a cold start, which has no class to protect.
   bool has_established_arenas = false;

@@ -22,14 +22,6 @@ constexpr size_t kSpareBatchCountMax = 64;
 constexpr size_t kBackgroundJobCountMax = 32;
 constexpr Duration kBoostLeaseDuration = 30s;
 
-void finish_task(const TickTask& task, Instant now) {
-  task.prefetch_outputs();
-  const std::span<const TickJob> jobs = task.get_jobs();
-  visit_with_prefetch(
-      jobs.size(), [&](size_t index, PrefetchStage stage) { jobs[index].replica->prefetch(stage); },
-      [&](size_t index) { jobs[index].replica->finish_ticks(task, jobs[index], now); });
-}
-
 }  // namespace
 
 bool JobScheduler::has_background_capacity() const {
@@ -69,7 +61,9 @@ void JobScheduler::submit_ticks(JobPlan plan, TickJob job, std::span<const TickI
     task->add_job(std::move(job), inputs);
     submit_job(
         plan, replica, [this, task] { task->run(environment_); },
-        [this, task] { finish_task(*task, environment_.get_time()); });
+        [this, task, plan, submitted_at = environment_.get_time()] {
+          finish_task(*task, plan.job_class, submitted_at);
+        });
     return;
   }
   if (!batch_ && spare_batches_.empty()) {
@@ -89,15 +83,31 @@ void JobScheduler::submit_batch() {
   const std::shared_ptr<TickTask> batch = std::exchange(batch_, nullptr);
   batch_cost_ = {};
   ++running_batch_count_;
+  const Instant submitted_at = environment_.get_time();
   environment_.run_task(
-      TaskQueue::kLive, environment_.get_time(), [this, batch] { batch->run(environment_); },
-      [this, batch] {
+      TaskQueue::kLive, submitted_at, [this, batch] { batch->run(environment_); },
+      [this, batch, submitted_at] {
         --running_batch_count_;
-        finish_task(*batch, environment_.get_time());
+        finish_task(*batch, JobClass::kLive, submitted_at);
         batch->clear();
         if (spare_batches_.size() < kSpareBatchCountMax) {
           spare_batches_.push_back(batch);
         }
+      });
+}
+
+void JobScheduler::finish_task(const TickTask& task, JobClass job_class, Instant submitted_at) {
+  const Instant now = environment_.get_time();
+  task.prefetch_outputs();
+  const std::span<const TickJob> jobs = task.get_jobs();
+  visit_with_prefetch(
+      jobs.size(), [&](size_t index, PrefetchStage stage) { jobs[index].replica->prefetch(stage); },
+      [&](size_t index) {
+        const TickJob& job = jobs[index];
+        if (job_class == JobClass::kLive) {
+          congestion_.add_job(now - submitted_at, job.duration, job.tick_count);
+        }
+        job.replica->finish_ticks(task, job, now);
       });
 }
 

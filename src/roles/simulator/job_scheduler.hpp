@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/environment.hpp"
+#include "cluster/congestion_meter.hpp"
 #include "roles/simulator/leader_links.hpp"
 #include "roles/simulator/tick_task.hpp"
 
@@ -56,6 +57,10 @@ class JobScheduler {
   [[nodiscard]] bool has_background_capacity() const;
   /// Returns true if a task of light jobs has yet to complete.
   [[nodiscard]] bool has_running_batch() const { return running_batch_count_ > 0; }
+  /// Of the live jobs. Call it once per load report.
+  [[nodiscard]] Duration measure_congestion(Instant now) {
+    return congestion_.measure_congestion(now);
+  }
 
  private:
   struct IsolatedJob {
@@ -65,6 +70,7 @@ class JobScheduler {
   };
 
   void submit_batch();
+  void finish_task(const TickTask& task, JobClass job_class, Instant submitted_at);
   void start_isolated_job();
 
   Environment& environment_;
@@ -78,6 +84,7 @@ class JobScheduler {
   std::vector<std::shared_ptr<TickTask>> spare_batches_;
   size_t running_batch_count_ = 0;
   size_t background_job_count_ = 0;
+  CongestionMeter congestion_;
   std::weak_ptr<Replica> boosted_replica_;
   Instant boost_expiry_time_{};
   /// The first one is running.

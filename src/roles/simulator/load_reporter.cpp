@@ -53,12 +53,10 @@ void LoadReporter::add_usage(ArenaId arena_id, const ReplicaUsage& usage, Instan
   }
 }
 
-void LoadReporter::add_congestion(const DurationHistogram& tick_ages, Instant now,
-                                  pb::SimulatorLoad& load) {
+void LoadReporter::end_report(pb::SimulatorLoad& load) {
   is_established_ = 2 * std::exchange(old_replica_count_, 0) > replicas_.size() ||
                     (is_established_ && !replicas_.empty());
   load.set_is_established(is_established_);
-  load.set_congestion_duration_ms(congestion_.measure_congestion(tick_ages, now) / 1ms);
 }
 
 }  // namespace tickarena

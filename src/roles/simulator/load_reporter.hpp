@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/ids.hpp"
-#include "cluster/congestion_meter.hpp"
+#include "base/time.hpp"
 #include "proto/replica.pb.h"
 
 namespace tickarena {
@@ -22,8 +22,7 @@ class LoadReporter {
 
   /// Adds the replica of `arena_id` to `load`. Call it for each replica in each report.
   void add_usage(ArenaId arena_id, const ReplicaUsage& usage, Instant now, pb::SimulatorLoad& load);
-  /// Ends each report.
-  void add_congestion(const DurationHistogram& tick_ages, Instant now, pb::SimulatorLoad& load);
+  void end_report(pb::SimulatorLoad& load);
 
  private:
   struct Reservation {
@@ -36,7 +35,6 @@ class LoadReporter {
   };
 
   boost::unordered_flat_map<ArenaId, Reservation, std::hash<ArenaId>> replicas_;
-  CongestionMeter congestion_;
   /// In the current report.
   size_t old_replica_count_ = 0;
   bool is_established_ = false;

@@ -111,7 +111,8 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
     }
     *load.mutable_node_load() = report.load();
     load.set_thread_count(options_.thread_count);
-    load_reporter_.add_congestion(environment_.get_metrics().tick_published, now, load);
+    load.set_congestion_duration_ms(services_.scheduler.measure_congestion(now) / 1ms);
+    load_reporter_.end_report(load);
     if (!replicas_.empty()) {
       services_.leaders.send_load(load);
     }

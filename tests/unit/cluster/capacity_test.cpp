@@ -42,7 +42,7 @@ TEST_F(ClusterCapacity, TwoReplicasOfEveryArenaFitWithoutTheLargestZone) {
   EXPECT_NEAR(compute_capacity(nodes).cores.limit, 3 * 6, 0.01);
 }
 
-TEST_F(ClusterCapacity, CongestionCountsOnlyOnMostSimulatorsOfALoadedCluster) {
+TEST_F(ClusterCapacity, CongestionCountsOnlyOnMostSimulators) {
   std::array<pb::SimulatorLoad, 2> reports;
   reports[0].set_congestion_duration_ms(9000);
   reports[1].set_congestion_duration_ms(2000);
@@ -50,11 +50,10 @@ TEST_F(ClusterCapacity, CongestionCountsOnlyOnMostSimulatorsOfALoadedCluster) {
     add_node("a", 1);
     nodes.back().simulator_load = &report;
   }
-  pb::NodeLoad& load = *add_node("c", 1).mutable_load();
-  EXPECT_EQ(compute_capacity(nodes).congestion_duration, 0s);
-  load.set_replica_core_count(4);
-  load.set_busy_core_count(4);
+  add_node("c", 1);
   EXPECT_EQ(compute_capacity(nodes).congestion_duration, 2s);
+  add_node("d", 1);
+  EXPECT_EQ(compute_capacity(nodes).congestion_duration, 0s);
 }
 
 TEST_F(ClusterCapacity, ReservationsAddToTheMeasuredCoresAndMemory) {
@@ -71,19 +70,20 @@ TEST_F(ClusterCapacity, ReservationsAddToTheMeasuredCoresAndMemory) {
   EXPECT_NEAR(compute_capacity(nodes).memory_mib.get_headroom(), 5, 0.01);
 }
 
-TEST(Congestion, ConstantDelayIsNoQueue) {
-  DurationHistogram tick_ages;
+TEST(Congestion, CountsOnlyTheWaitOfMostJobsForEachOfTheirTicks) {
   CongestionMeter meter;
   Instant now{};
-  const auto measure_age = [&](Duration age) {
-    tick_ages.record(age);
-    return meter.measure_congestion(tick_ages, now += 1s);
+  const auto measure_job = [&](Duration wait, Duration run_duration, uint32_t tick_count) {
+    meter.add_job(wait + run_duration, run_duration, tick_count);
+    return meter.measure_congestion(now += 1s);
   };
-  EXPECT_EQ(measure_age(20ms), 0s);
-  EXPECT_EQ(measure_age(20ms), 0s);
-  EXPECT_EQ(measure_age(40ms), 1s);
-  EXPECT_EQ(measure_age(40ms), 2s);
-  EXPECT_EQ(measure_age(20ms), 0s);
+  EXPECT_EQ(measure_job(1ms, 30ms, 1), 0s);
+  EXPECT_EQ(measure_job(20ms, 1ms, 3), 0s);
+  EXPECT_EQ(measure_job(6ms, 1ms, 1), 0s);
+  EXPECT_EQ(measure_job(9ms, 1ms, 1), 1s);
+  EXPECT_EQ(measure_job(6ms, 12ms, 1), 2s);
+  meter.add_job(1ms, 1ms, 1);
+  EXPECT_EQ(measure_job(1s, 1ms, 1), 0s);
 }
 
 }  // namespace

@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kLoadReportDelay = 400ms;
 /// The calls of set_capacity() in that time.
 constexpr double kUpdatesPerReportDelay = 3;
-constexpr Duration kClosingCongestionDuration = 400ms;
 /// Exceeds the congestion after a failover.
 constexpr Duration kSheddingCongestionDuration = 1200ms;
 /// Each step holds a quarter of the revocable arenas, and then waits for its effect.
@@ -101,8 +100,6 @@ void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now
   }
   is_blocked_ |=
       capacity_.is_closed ||
-      (capacity_.has_established_arenas &&
-       capacity_.congestion_duration >= kClosingCongestionDuration) ||
       (now < shed_at_ + kPacingDuration &&
        unreported.replica_count >
            kPacedGrowth * share_ * static_cast<double>(capacity_.replica_count)) ||
@@ -135,7 +132,8 @@ void AdmissionQueue::shed_arenas(Instant now) {
   }
   if (kHotThreadUtilizationMax * capacity_.hot_cores.reserved > capacity_.hot_cores.limit) {
     shed_hot_arenas(now);
-  } else if (capacity_.congestion_duration >= kSheddingCongestionDuration) {
+  } else if (capacity_.cores.get_headroom() < 0 &&
+             capacity_.congestion_duration >= kSheddingCongestionDuration) {
     for (size_t count = (revocable_tickets_.size() + 3) / 4; count > 0; --count) {
       hold_arena(revocable_tickets_.back(), now);
     }

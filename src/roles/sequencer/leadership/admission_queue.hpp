@@ -33,9 +33,9 @@ class AdmissionTicket : public boost::intrusive::list_base_hook<
   uint32_t memory_kib_ = 0;
 };
 
-/// Admits one sequencer's arenas in order of arrival, and takes back the newest admissions under
-/// lasting congestion. A light arena passes hot ones that wait only for a thread. Holds one ticket
-/// per live arena at most. Performs no I/O.
+/// Admits one sequencer's arenas in order of arrival, and takes back the newest admissions while a
+/// budget is exceeded and ticks queue. Delay alone holds no arena. A light arena passes hot ones
+/// that wait only for a thread. Holds one ticket per live arena at most. Performs no I/O.
 class AdmissionQueue {
  public:
   /// `share` is the part of the headroom that this sequencer may use before the loads show it.

@@ -93,6 +93,7 @@ LiveArena::LiveArena(LeaderContext& context, const pb::ArenaRecord& arena)
       has_started_(arena.is_awake()),
       published_state_(get_state()),
       stopped_at_(context.get_suspension_time({arena.arena_id()})),
+      audience_(arena.is_awake() ? Audience::kInherited : Audience::kKnown),
       checkpointer_(context, arena, verifier_),
       supervisor_(context.node, arena, verifier_) {}
 
@@ -244,8 +245,9 @@ void LiveArena::close_tick(pb::ArenaUpdate& update, ProposedCommands& commands) 
     // The offset keeps the arenas of classes that end together from checkpointing together.
     const SequencerOptions& options = context_.node.options;
     const uint64_t offset = mix_bits(arena_.arena_id()) % options.hibernation_delay_ticks;
-    const uint64_t delay =
-        is_idle_ ? options.hibernation_delay_ticks : options.moving_hibernation_delay_ticks;
+    const uint64_t delay = is_idle_ && audience_ != Audience::kCutOff
+                               ? options.hibernation_delay_ticks
+                               : options.moving_hibernation_delay_ticks;
     const Tick tick{closed_tick_.value + delay + offset};
     hibernation_tick_ = hibernation_tick_ == Tick{} ? tick : std::min(hibernation_tick_, tick);
   }
@@ -288,6 +290,7 @@ void LiveArena::on_replicas_changed() {
     has_started_ = false;
     is_idle_ = false;
     hibernation_tick_ = {};
+    audience_ = Audience::kKnown;
     // A suspension closes the ticks of scheduled commands.
     closed_tick_ = get_committed_tick(arena_);
     stopped_at_ = context_.node.environment.get_time();
@@ -355,6 +358,11 @@ void LiveArena::handle_message(NodeId node_id, pb::SimulatorMessage& message) {
 }
 
 void LiveArena::handle_disconnection(NodeId node_id, CloseReason reason) {
+  if (reason == CloseReason::kFailed &&
+      (audience_ == Audience::kInherited || std::ranges::count(watcher_ids_, node_id) != 0)) {
+    audience_ = Audience::kCutOff;
+    hibernation_tick_ = {};
+  }
   remove_watcher(node_id);
   supervisor_.get_fault_attribution().record_disconnection(node_id, reason,
                                                            supervisor_.get_monitor());
@@ -363,6 +371,7 @@ void LiveArena::handle_disconnection(NodeId node_id, CloseReason reason) {
 void LiveArena::add_watcher(NodeId router_id, int64_t watched_at_ns) {
   if (std::ranges::count(watcher_ids_, router_id) == 0) {
     watcher_ids_.push_back(router_id);
+    audience_ = Audience::kKnown;
   }
   send_revocations(router_id).set_watched_at_ns(watched_at_ns);
   send_status(router_id, published_state_);

@@ -67,6 +67,15 @@ class LiveArena {
 
  private:
   enum class PendingChange { kNone, kReplicas, kStop };
+  /// What the absence of watchers means.
+  enum class Audience : uint8_t {
+    kKnown,
+    /// The arena was awake under an earlier leader, and no router has watched it here yet.
+    kInherited,
+    /// A link has failed, behind which its class may wait. It hibernates as late as a moving arena,
+    /// so that the class keeps its replicas and its admission.
+    kCutOff,
+  };
 
   /// Returns true if `node_id` hosts the replica that `message` names, in this log generation.
   template <typename Message>
@@ -117,6 +126,7 @@ class LiveArena {
   int cost_report_count_ = 0;
   /// While the arena is unused: the tick from which it hibernates. Otherwise 0.
   Tick hibernation_tick_;
+  Audience audience_;
   /// Saves reading the record's properties in every tick.
   bool has_newest_engine_ = false;
 

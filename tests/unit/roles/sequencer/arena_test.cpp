@@ -181,6 +181,29 @@ TEST_F(Arenas, MovingArenaHibernatesOneMinuteAfterItsLastClient) {
   EXPECT_GT(count_verified_ticks(1s), 50);
 }
 
+class CutOffClass : public SequencerFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(CutOffClass, IdleArenaStaysAwakeForAMinute) {
+  start_cluster();
+  watch_arena();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->is_idle = true;
+  }
+  simulation.run_for(1s);
+  const bool changes_leader = GetParam();
+  if (changes_leader) {
+    simulation.get_network().set_isolated(get_machine(wait_for_leader()).get_host(), true);
+  }
+  simulation.get_network().set_isolated(get_machine(kGatewayId).get_host(), true);
+  branches.clear();
+  simulation.run_for(55s);
+  EXPECT_FALSE(branches.contains("sequencer.hibernation"));
+  simulation.run_for(20s);
+  EXPECT_TRUE(branches.contains("sequencer.hibernation"));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutLeader, CutOffClass, testing::Bool());
+
 TEST_F(Arenas, KeepRunningWakesTheArenaAndSurvivesPowerLossUntilItIsCleared) {
   start_cluster();
   run_lesson();

@@ -39,7 +39,7 @@ TEST(SimulatorReservation, ColdStartLastsUntilMostReplicasAreEightSecondsOld) {
     for (uint64_t arena_id = 1; arena_id <= assignment.arena_id(); ++arena_id) {
       reporter.add_usage({arena_id}, {}, now, load);
     }
-    reporter.add_congestion({}, now, load);
+    reporter.end_report(load);
     return load.is_established();
   };
   for (int second = 0; second < 14; ++second) {

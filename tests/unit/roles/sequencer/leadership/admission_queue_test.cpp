@@ -106,17 +106,30 @@ TEST_F(AdmissionOrder, CongestionNeitherDelaysNorShedsAColdStart) {
   capacity.congestion_duration = 5s;
   request_admissions(10us);
   capacity.has_established_arenas = true;
+  capacity.cores.reserved = 5;
   advance_time(20s);
+  EXPECT_EQ(format_states(), "AAAAAAAA");
+}
+
+TEST_F(AdmissionOrder, CongestionNeitherDelaysNorShedsArenasThatFit) {
+  capacity.has_established_arenas = true;
+  capacity.cores.reserved = capacity.hot_cores.reserved = 3;
+  capacity.congestion_duration = 1min;
+  request_admissions(10us);
+  EXPECT_EQ(format_states(), "AAAAAAAA");
+  advance_time(2s);
   EXPECT_EQ(format_states(), "AAAAAAAA");
 }
 
 TEST_F(AdmissionOrder, LastingCongestionShedsTheNewestArenasWhichResumeInOrder) {
   capacity.has_established_arenas = true;
   request_admissions(10us);
+  capacity.cores.reserved = 5;
   capacity.congestion_duration = 2s;
   advance_time(2s);
   advance_time(1s);
   EXPECT_EQ(format_states(), "AAAAwwww");
+  capacity.cores.reserved = 3;
   capacity.congestion_duration = {};
   advance_time(1s);
   EXPECT_EQ(format_states(), "AAAAAwww");
