@@ -59,9 +59,9 @@ a sequencer that has it is fenced, so a healthy majority in a map without the pl
 and any forced node. Removing any one of 13 safeguards violates it. The schedule `rival_survivors` passed 500 seeds, and with the fence removed
 it lost an acknowledged command at seed 3.
 
-`--full` has the bounds of 0.3.0, with three restarts. Three members with an election have 286 million states, and five without one 86 million.
-Five with an election exceed 16 GB: the first 456 million states, in 71 minutes, have no violation, and the script reports that search as incomplete.
-With two restarts it completes, with 222 million states.
+CI has the bounds that it had in 0.3.0: 70 million states for three members with an election and any forced node, and 86 million for five with three restarts.
+`--full` adds a third restart of three members, with 286 million. Five members with an election and three restarts exceed 16 GB: the first 456 million states,
+in 71 minutes, have no violation. An incomplete search fails, so the script has those bounds with two restarts, which take 222 million states.
 
 After the sequencer was split into libraries, the planted bug `ignore_log_generation` first gave different ticks at seed 911. It changed a header for one library only,
 so the history server refused every replica's fetch, and views failed instead of differing. It now changes a source file, and is reported at seed 19.
