@@ -22,13 +22,14 @@ class DelayedMemoryCrashTest(BackupClusterTest):
             self.state = arena["state"]
             return self.state == "suspended" or arena["verified_tick"] > suspect_tick + 30
 
+        await wait_until(has_run_or_is_suspended)
         for _ in range(ROUND_COUNT):
-            await wait_until(has_run_or_is_suspended)
             if self.state == "suspended":
                 break
             self.cluster.kill_nodes(self.cluster.simulators)
             suspect_tick = (await self.call(self.admin, "GET", path))["tick"]
             self.cluster.start_nodes(self.cluster.simulators)
+            await wait_until(has_run_or_is_suspended)
 
     def test_large_arena_stops_ending_simulators(self):
         self.assertEqual(self.state, "suspended")

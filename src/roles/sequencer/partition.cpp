@@ -62,6 +62,7 @@ void Partition::apply_entry(const CommittedEntry& entry) {
   blobs_->set_applied_index(entry.index);
   state_.begin_entry(entry.index, parsed);
   record_suspension_times(entry.index, parsed);
+  record_interruptions(parsed);
   save_ages_.add_entry(entry.term, parsed);
   if (!parsed.updates().empty()) {
     blobs_->get_pack_store().get_upload_pacer().record_tick();
@@ -93,6 +94,16 @@ void Partition::record_suspension_times(LogIndex index, const pb::SequencerEntry
     } else if (record.has_deletion() || record.has_archival() ||
                record.replica_change().ends_suspension()) {
       suspension_times_.erase(ArenaId{record.arena_id()});
+    }
+  }
+}
+
+void Partition::record_interruptions(const pb::SequencerEntry& parsed) {
+  for (const pb::ControlRecord& record : parsed.records()) {
+    if (record.replica_change().has_interruptions()) {
+      interruptions_[{record.arena_id()}] = record.replica_change().interruptions();
+    } else if (record.has_hibernation() || record.has_suspension() || record.has_deletion()) {
+      interruptions_.erase(ArenaId{record.arena_id()});
     }
   }
 }
@@ -140,7 +151,7 @@ void Partition::send_deletion_notice(ArenaId arena_id, LogIndex index,
 
 void Partition::on_leadership_gained(Term term) {
   leader_ = std::make_unique<PartitionLeader>(node_, partition_id_, term, state_, *blobs_,
-                                              suspension_times_, save_ages_);
+                                              suspension_times_, interruptions_, save_ages_);
   if (blobs_->get_pack_store().is_configured()) {
     offloader_ = std::make_unique<Offloader>(leader_->get_context());
   }
@@ -223,6 +234,7 @@ Result<void> Partition::load_snapshot(ByteView snapshot) {
   blobs_->reset();
   backfill_.audit_current_state();
   suspension_times_.clear();
+  interruptions_.clear();
   return state_.load_snapshot(snapshot);
 }
 

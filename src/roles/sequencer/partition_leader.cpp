@@ -26,8 +26,9 @@ constexpr Duration kStudentWriteCost = 10us;
 PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
                                  const PartitionState& state, PartitionBlobs& blobs,
                                  const SuspensionTimes& suspension_times,
+                                 const ArenaInterruptions& interruptions,
                                  const SaveAgeTracker& save_ages)
-    : context_{node, partition_id, term, state, blobs, suspension_times},
+    : context_{node, partition_id, term, state, blobs, suspension_times, interruptions},
       arena_service_(context_, live_arenas_, archiver_, save_ages, index_builder_),
       deadline_(node.environment.get_time()),
       load_measured_at_(deadline_) {

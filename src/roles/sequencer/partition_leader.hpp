@@ -22,7 +22,8 @@ class PartitionLeader final : public StateObserver {
  public:
   PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
                   const PartitionState& state, PartitionBlobs& blobs,
-                  const SuspensionTimes& suspension_times, const SaveAgeTracker& save_ages);
+                  const SuspensionTimes& suspension_times, const ArenaInterruptions& interruptions,
+                  const SaveAgeTracker& save_ages);
 
   /// Closes the partition's connections and fails its requests. Destruction must follow.
   void resign();

@@ -107,27 +107,46 @@ void FaultAttribution::record_disconnection(NodeId node_id, CloseReason reason,
 
 void FaultAttribution::record_interruption(NodeId node_id, const ReplicaMonitor& monitor) {
   const auto loaded = loaded_replica_ids_.extract(node_id);
-  // The exits of one set of replicas count once.
-  if (!loaded || loaded.mapped() <= interrupted_replica_id_ || arena_.is_suspended() ||
-      !monitor.has_replica(node_id, loaded.mapped()) || monitor.has_quorum_without(node_id)) {
+  // The exits of one set of replicas count once. A replica of an earlier leader reports only
+  // hashes.
+  const auto was_loaded = [&](const MonitoredReplica& replica) {
+    return replica.node_id == node_id && replica.replica_id.value > interruptions_.replica_id() &&
+           (replica.has_caught_up || (loaded && loaded.mapped() == replica.replica_id));
+  };
+  if (arena_.is_suspended() || std::ranges::none_of(monitor.get_replicas(), was_loaded) ||
+      monitor.has_quorum_without(node_id)) {
     return;
   }
-  const Tick tick = get_verified_tick(arena_);
-  if (tick.value >= interrupted_tick_.value + kSuspensionResetTickCount) {
-    interrupted_memory_kib_ = 0;
+  const uint64_t tick = get_verified_tick(arena_).value;
+  if (tick >= interruptions_.tick() + kSuspensionResetTickCount) {
+    interruptions_.clear_memory_kib();
   }
-  interrupted_tick_ = tick;
-  interrupted_replica_id_ = {arena_.last_replica_id()};
   // A trial has one replica, so it can pass although three do not fit.
-  const bool follows_trial = arena_.suspension_count() != 0 &&
-                             tick.value < arena_.suspect_tick() + kSuspensionResetTickCount;
-  interrupted_memory_kib_ += (follows_trial ? kSuspensionInterruptionCount : 1) *
-                             std::min(get_expected_memory_kib(body_count_), kLargeArenaMemoryKib);
+  const bool follows_trial =
+      arena_.suspension_count() != 0 && tick < arena_.suspect_tick() + kSuspensionResetTickCount;
+  interruptions_.set_memory_kib(
+      interruptions_.memory_kib() +
+      (follows_trial ? kSuspensionInterruptionCount : 1) *
+          std::min(get_expected_memory_kib(body_count_), kLargeArenaMemoryKib));
+  interruptions_.set_tick(tick);
+  interruptions_.set_replica_id(arena_.last_replica_id());
+  interruptions_.set_body_count(body_count_);
+  has_unlogged_interruptions_ = true;
+}
+
+void FaultAttribution::inherit_interruptions(const pb::Interruptions& interruptions) {
+  interruptions_ = interruptions;
+  body_count_ = interruptions.body_count();
+}
+
+const pb::Interruptions* FaultAttribution::take_unlogged_interruptions() {
+  return std::exchange(has_unlogged_interruptions_, false) ? &interruptions_ : nullptr;
 }
 
 void FaultAttribution::clear_exit_counts() {
   clear_crash_counts();
-  interrupted_memory_kib_ = 0;
+  interruptions_.clear_memory_kib();
+  has_unlogged_interruptions_ = false;
 }
 
 void FaultAttribution::clear_crash_counts() {
@@ -158,7 +177,7 @@ std::optional<std::string> FaultAttribution::find_suspension_reason(Tick verifie
       trial_crash_count_ >= kSuspensionTrialCrashCount) {
     return fmt::format("its ticks after {} {}", verified_tick, kCrashReasonSuffix);
   }
-  if (interrupted_memory_kib_ >= kSuspensionInterruptionCount * kLargeArenaMemoryKib) {
+  if (interruptions_.memory_kib() >= kSuspensionInterruptionCount * kLargeArenaMemoryKib) {
     record_coverage("sequencer.memory_suspension");
     return fmt::format("the memory of its {} bodies may have {}", body_count_, kCrashReasonSuffix);
   }

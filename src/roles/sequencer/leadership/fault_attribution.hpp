@@ -31,6 +31,10 @@ class FaultAttribution {
   /// See pb::HashReport::body_count.
   void record_body_count(NodeId node_id, ReplicaId replica_id, uint32_t body_count);
   void record_disconnection(NodeId node_id, CloseReason reason, const ReplicaMonitor& monitor);
+  /// Continues the count of an earlier leader.
+  void inherit_interruptions(const pb::Interruptions& interruptions);
+  /// Returns the count once after each change, and otherwise null.
+  [[nodiscard]] const pb::Interruptions* take_unlogged_interruptions();
   /// Call it when the arena hibernates or is suspended.
   void clear_exit_counts();
 
@@ -66,11 +70,8 @@ class FaultAttribution {
   std::map<NodeId, ReplicaId> loaded_replica_ids_;
   /// As last reported, or else of the scene.
   uint32_t body_count_ = arena_.properties().scene_cost().body_count();
-  /// The arena's memory, summed over interruptions in close succession.
-  uint32_t interrupted_memory_kib_ = 0;
-  /// The verified tick and the newest replica at the last interruption.
-  Tick interrupted_tick_;
-  ReplicaId interrupted_replica_id_;
+  pb::Interruptions interruptions_;
+  bool has_unlogged_interruptions_ = false;
   std::map<NodeId, std::string> scene_failures_;
   /// The newest one. It counts against its simulator once a later rebuild succeeds or fails at
   /// another tick.

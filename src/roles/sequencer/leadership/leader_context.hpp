@@ -56,6 +56,8 @@ struct NodeContext {
 /// When this member applied each arena's latest suspension. Not replicated, so it lacks the
 /// suspensions that a loaded snapshot covers.
 using SuspensionTimes = std::map<ArenaId, Instant>;
+/// The newest that this member applied for each awake arena. Not replicated either.
+using ArenaInterruptions = std::map<ArenaId, pb::Interruptions>;
 
 /// What the parts of a partition leader share. It lives for one term.
 struct LeaderContext {
@@ -65,6 +67,7 @@ struct LeaderContext {
   const PartitionState& state;
   PartitionBlobs& blobs;
   const SuspensionTimes& suspension_times;
+  const ArenaInterruptions& interruptions;
   /// Proposed at the next tick deadline. Each arena and connection adds a bounded number.
   google::protobuf::RepeatedPtrField<pb::ControlRecord> pending_records;
   /// The tick deadline of the entry that is being applied.

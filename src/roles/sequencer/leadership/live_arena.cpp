@@ -95,7 +95,12 @@ LiveArena::LiveArena(LeaderContext& context, const pb::ArenaRecord& arena)
       stopped_at_(context.get_suspension_time({arena.arena_id()})),
       audience_(arena.is_awake() ? Audience::kInherited : Audience::kKnown),
       checkpointer_(context, arena, verifier_),
-      supervisor_(context.node, arena, verifier_) {}
+      supervisor_(context.node, arena, verifier_) {
+  if (const auto entry = context.interruptions.find({arena.arena_id()});
+      entry != context.interruptions.end()) {
+    supervisor_.get_fault_attribution().inherit_interruptions(entry->second);
+  }
+}
 
 void LiveArena::prefetch_for_update(PrefetchStage stage) const {
   const auto is_supervised = [&] { return (deadline_count_ + 1) % kSupervisionInterval == 0; };

@@ -37,6 +37,15 @@ ReplicaSupervisor::ReplicaSupervisor(NodeContext& node, const pb::ArenaRecord& a
 }
 
 std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_change(Duration tick_cost, Instant now) {
+  std::optional<pb::ReplicaChange> change = plan_replica_set(tick_cost, now);
+  if (const pb::Interruptions* interruptions = attribution_.take_unlogged_interruptions()) {
+    *(change ? *change : change.emplace()).mutable_interruptions() = *interruptions;
+  }
+  return change;
+}
+
+std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_replica_set(Duration tick_cost,
+                                                                     Instant now) {
   monitor_.assess_replicas(now);
   attribution_.record_progress(monitor_.get_replicas(), is_suspect(), now);
   ReplicaSetPlan plan{.tick_cost = tick_cost};

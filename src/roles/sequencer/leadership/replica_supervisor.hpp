@@ -24,6 +24,7 @@ class ReplicaSupervisor {
   [[nodiscard]] std::optional<pb::ReplicaChange> plan_change(Duration tick_cost, Instant now);
 
  private:
+  [[nodiscard]] std::optional<pb::ReplicaChange> plan_replica_set(Duration tick_cost, Instant now);
   [[nodiscard]] bool is_suspect() const;
   [[nodiscard]] bool has_passed_trial() const;
   /// Replaces lost replicas by only one, so that a further crash costs one simulator, and shows

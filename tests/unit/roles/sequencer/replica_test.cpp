@@ -627,6 +627,19 @@ TEST_F(LargeArena, IsSuspendedAfterSixInterruptionsAndResumes) {
   expect_full_tick_rate(1s);
 }
 
+TEST_F(LargeArena, IsSuspendedAfterSixInterruptionsUnderChangingLeaders) {
+  for (int index = 0; index < 6; ++index) {
+    EXPECT_FALSE(branches.contains("sequencer.suspension"));
+    interrupt_arenas(1, 1s);
+    const NodeId leader_id = wait_for_leader();
+    simulation.get_network().set_isolated(get_machine(leader_id).get_host(), true);
+    simulation.run_for(1s);
+    simulation.get_network().set_isolated(get_machine(leader_id).get_host(), false);
+    simulation.run_for(1s);
+  }
+  EXPECT_TRUE(branches.contains("sequencer.memory_suspension"));
+}
+
 TEST_F(LargeArena, IsNotSuspendedByInterruptionsThatAreTenSecondsApart) {
   interrupt_arenas(8, 12s);
   EXPECT_FALSE(branches.contains("sequencer.suspension"));
