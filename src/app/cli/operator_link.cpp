@@ -31,6 +31,7 @@ OperatorLink::OperatorLink(std::unique_ptr<Runtime> runtime, NodeConfig config)
                NodeId{static_cast<uint32_t>(runtime_->get_environment().generate_random()) |
                       kOperatorNodeIdBit},
                config_.cluster.get_qualified_id(), get_peer_security(config_)) {
+  network_.set_versions({.max = Release{}.get_newest_version()});
   network_.add_handler(Channel::kOperator, *this);
   network_.connect(config_.node_id, config_.peer_address);
 }
