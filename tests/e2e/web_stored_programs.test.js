@@ -29,6 +29,107 @@ async function runProgram(page, source, expectedText) {
   await waitForText(page, expectedText);
 }
 
+/** Fails the page's requests for programs. Returns a function that ends this. */
+async function cutRequests(page, handleRoute = (route) => route.abort()) {
+  await page.route(/\/programs/, handleRoute);
+  return () => page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
+/** Returns the versions of each program of the arena. */
+async function readVersions({ id: arenaId }) {
+  const { api } = fixture.cluster;
+  const readProgram = async ({ id }) => {
+    const readSource = async ({ version }) => (await api.getProgram(arenaId, id, version)).source;
+    return Promise.all((await api.getProgram(arenaId, id)).versions.map(readSource));
+  };
+  return Promise.all((await api.listPrograms(arenaId)).map(readProgram));
+}
+
+test("an edit whose response is lost, and its undo, both become versions", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const page = await openOnNewDevice(t, `${links.student}&name=Ada`);
+  await runProgram(page, "// one", "JavaScript: version 1 saved");
+  const reconnect = await cutRequests(page, (route) => route.fetch().then(() => route.abort()));
+  await getEditor(page).fill("// two");
+  await clickButton(page, "Run");
+  await waitUntil(async () => (await readVersions(links))[0].includes("// two"));
+  await getEditor(page).fill("// one");
+  await waitForText(page, "JavaScript: only in this browser");
+  await page.reload();
+  await reconnect();
+  await clickButton(page, "Code");
+  await waitForText(page, "JavaScript: version 3 saved");
+  assert.deepEqual(await readVersions(links), [["// one", "// two", "// one"]]);
+});
+
+test("an open page follows another device and a deletion, which a reload does not undo", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const page = await openOnNewDevice(t, `${links.student}&name=Ada`);
+  await runProgram(page, "// one", "JavaScript: version 1 saved");
+  const token = await page.evaluate(() => arena.identityToken);
+  const api = new Api({ baseUrl: fixture.cluster.url, token });
+  await api.saveProgram(links.id, 1, { source: "// two", baseVersion: 1 });
+  await waitForText(page, "JavaScript: version 2 saved");
+  assert.equal(await getEditor(page).innerText(), "// two");
+  await api.deleteProgram(links.id, 1);
+  await waitForText(page, "JavaScript: deleted");
+  await page.reload();
+  await clickButton(page, "Code");
+  await waitForText(page, "JavaScript: deleted");
+  assert.deepEqual([await getEditor(page).innerText(), await readVersions(links)], ["// two", []]);
+});
+
+test("blocks that an example replaces while offline become a version, and undo returns them", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const page = await openOnNewDevice(t, `${links.student}&name=Ada`);
+  await page.getByLabel("Language").selectOption("Blocks");
+  const field = page.locator("#editor .controls_repeat_ext > .math_number .blocklyText").first();
+  await field.waitFor();
+  const reconnect = await cutRequests(page);
+  await field.click();
+  await page.keyboard.type("77\n");
+  await page.getByLabel("Examples").selectOption("Drive a square");
+  await page.locator("#editor").getByText("77").waitFor({ state: "detached" });
+  await reconnect();
+  await waitForText(page, "Blocks: version 2 saved");
+  assert.match((await readVersions(links))[0][0], /"NUM":77/);
+  await page.locator("#editor .blocklyWorkspace").first().focus();
+  await page.keyboard.press("Control+z");
+  await page.locator("#editor").getByText("77").waitFor();
+});
+
+test("blocks that declare a billion inputs are refused, and undo still works", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const page = await openOnNewDevice(t, `${links.student}&name=Ada`);
+  await page.getByLabel("Language").selectOption("Blocks");
+  const token = await page.evaluate(() => arena.identityToken);
+  const api = new Api({ baseUrl: fixture.cluster.url, token });
+  const blocks = [
+    { type: "text_join", extraState: { itemCount: 1e9 } },
+    { type: "lists_create_with", extraState: { itemCount: "1e9" } },
+    { type: "controls_if", extraState: { elseIfCount: 1e9 } },
+    { type: "unknown" },
+  ];
+  const field = page.locator("#editor .controls_repeat_ext > .math_number .blocklyText").first();
+  await field.click();
+  await page.keyboard.type("77\n");
+  await waitForText(page, "Blocks: version 1 saved");
+  for (const block of blocks) {
+    const source = JSON.stringify({ blocks: { blocks: [block] } });
+    await api.createProgram(links.id, { name: block.type, language: "blocks", source });
+    await clickButton(page, "Programs…");
+    await clickButton(page.getByRole("listitem").filter({ hasText: block.type }), "View");
+    await waitForText(page, "This program's blocks are damaged.");
+    await clickButton(page, "Close");
+    await page.locator("#programs-dialog").waitFor({ state: "detached" });
+  }
+  await field.click();
+  await page.keyboard.type("88\n");
+  await waitForText(page, "Blocks: version 2 saved");
+  await page.keyboard.press("Control+z");
+  await page.locator("#editor").getByText("77").waitFor();
+});
+
 test("a student continues on another device, and neither overwrites the other", async (t) => {
   const links = await fixture.cluster.createArena({ kind: "empty" });
   const first = await openOnNewDevice(t, `${links.student}&name=Ada`);
@@ -36,9 +137,12 @@ test("a student continues on another device, and neither overwrites the other", 
   await clickButton(first, "Programs…");
   const second = await openOnNewDevice(t, await copyWithButton(first, "Link for another device"));
   await getEditor(second).getByText("// one").waitFor();
+  const reconnect = await cutRequests(first);
   await getEditor(second).fill("// two");
   await waitForText(second, "JavaScript: version 2 saved");
-  await runProgram(first, "// three", "JavaScript (2): version 1 saved");
+  await getEditor(first).fill("// three");
+  await reconnect();
+  await waitForText(first, "JavaScript (2): version 1 saved");
 
   const { api } = fixture.cluster;
   const programs = await api.listPrograms(links.id);

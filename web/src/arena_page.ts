@@ -148,7 +148,7 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
     const inputReporter = !practice && arena.getMatch() ? new InputReporter(arena) : undefined;
     const reportKeys = () => inputReporter?.reportKeys();
     startSteering(arena, reportKeys);
-    addCodeToggle(liveArena, { practice, inputReporter });
+    addCodeToggle(liveArena, { linkToken: link.token, practice, inputReporter });
     if (arena.getMatch()?.gripperReach) {
       addGripperButton(arena, reportKeys);
     }

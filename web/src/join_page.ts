@@ -1,6 +1,13 @@
-import { Api, type Arena, isRetryable, joinArena, type TickarenaError } from "tickarena";
+import {
+  Api,
+  type Arena,
+  isRetryable,
+  joinArena,
+  readTokenClaims,
+  type TickarenaError,
+} from "tickarena";
 import { getElement, setText, showNotice, showPage } from "./dom";
-import type { PageLink } from "./links";
+import { makeLink, type PageLink } from "./links";
 import { describeError } from "./messages";
 import { STATUS_TEXTS } from "./status_bar";
 import { readJsonItem, writeItem } from "./storage";
@@ -115,13 +122,29 @@ function describeJoinProblem(error: TickarenaError, identity: Identity): string 
     : undefined;
 }
 
-/** A tab keeps its identity through a reload, and the SDK keeps one for each name of a student. */
+/** Leads the next student at this tab to the name form. `tabKey` is that of a link without a name. */
+function allowStudentChange(link: PageLink, tabKey: string): void {
+  addEventListener("popstate", () => writeItem("sessionStorage", tabKey, ""));
+  const button = getElement("change-student");
+  button.hidden = false;
+  button.onclick = () => location.assign(makeLink(link.token));
+}
+
+/**
+ * A tab keeps its identity through a reload, and the SDK keeps one for each name of a student. A
+ * student who opens a link anew is asked for a name, also in a tab that has had that link.
+ */
 export async function joinWithStoredIdentity(link: PageLink, arenaId: number): Promise<Arena> {
   const browserKey = `identity:${arenaId}:${link.token}`;
   const tabKey = browserKey + (link.name ?? "");
   const isStudent = link.role === "student";
-  let identity = readJsonItem<Identity>("sessionStorage", tabKey);
-  identity ??= isStudent && !link.name ? undefined : { name: link.name };
+  const needsName = isStudent && !link.name;
+  const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  let identity =
+    needsName && navigation.type === "navigate"
+      ? undefined
+      : readJsonItem<Identity>("sessionStorage", tabKey);
+  identity ??= needsName ? undefined : { name: link.name };
   for (let problem: string | undefined; ; identity = undefined) {
     if (!identity) {
       await checkLink(link, arenaId);
@@ -138,6 +161,9 @@ export async function joinWithStoredIdentity(link: PageLink, arenaId: number): P
         }
       });
       if (isStudent) {
+        if (!readTokenClaims(link.token).subject) {
+          allowStudentChange(link, browserKey);
+        }
         const isStored = writeItem("localStorage", browserKey, text);
         // The stored identity then leads a removed student to the form.
         arena.on(

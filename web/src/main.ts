@@ -33,5 +33,6 @@ async function openPage(): Promise<void> {
   return openReplayPage(link, arenaId);
 }
 
-addEventListener("hashchange", () => location.reload());
+// Unlike hashchange, this also follows a navigation to the link that is already open.
+addEventListener("popstate", () => location.reload());
 openPage().catch((error: unknown) => showNotice("This link did not open", describeError(error)));

@@ -12,6 +12,15 @@ export function readItem(storageName: StorageName, key: string): string | undefi
   }
 }
 
+/** Omits the items that will not survive a reload. */
+export function listKeys(storageName: StorageName): string[] {
+  try {
+    return Object.keys(window[storageName]);
+  } catch {
+    return [];
+  }
+}
+
 export function readJsonItem<Value>(storageName: StorageName, key: string): Value | undefined {
   return (JSON.parse(readItem(storageName, key) || "null") as Value | null) ?? undefined;
 }

@@ -6,6 +6,8 @@ import type { Editor, EditorOptions } from "./editor";
 import { TOOLBOX } from "./robot_blocks";
 
 const BLOCK_ID_PREFIX = "// block ";
+/** Of all lists, joined texts, `else if` branches and parameters of one program. */
+const DECLARED_INPUT_COUNT_MAX = 2000;
 
 Blockly.setLocale(messages as unknown as Record<string, string>);
 const THEME = Blockly.Theme.defineTheme("dark", {
@@ -40,6 +42,22 @@ function generateProgram(workspace: Blockly.Workspace): string {
     .replace(new RegExp(`^function (?=.*\\n *${BLOCK_ID_PREFIX})`, "gm"), "async function ");
 }
 
+/** Blockly creates each input that a block declares, so its work is not bounded by the text's size. */
+function parseBlocks(source: string): object {
+  let inputCount = 0;
+  return JSON.parse(source || "{}", (key, value: unknown) => {
+    if (key === "itemCount" || key === "elseIfCount") {
+      inputCount += Math.max(0, Number(value) || 0);
+    } else if (key === "params" && Array.isArray(value)) {
+      inputCount += value.length;
+    }
+    if (inputCount > DECLARED_INPUT_COUNT_MAX) {
+      throw new RangeError(`the blocks declare more than ${DECLARED_INPUT_COUNT_MAX} inputs`);
+    }
+    return value;
+  }) as object;
+}
+
 /** The source is Blockly's JSON, without the ids of blocks, which would not compress. */
 export function createBlockEditor({ parent, source, onChange }: EditorOptions): Editor {
   const workspace = Blockly.inject(parent, {
@@ -71,9 +89,15 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
   // Until an edit, the source stays as it was given, so that opening it is not a change.
   let currentSource = source;
   let serializedBlocks: string;
-  const loadBlocks = () => {
+  const loadBlocks = (recordUndo: boolean) => {
     try {
-      Blockly.serialization.workspaces.load(JSON.parse(currentSource || "{}") as object, workspace);
+      Blockly.serialization.workspaces.load(parseBlocks(currentSource), workspace, { recordUndo });
+    } catch (cause) {
+      // A load that fails leaves Blockly's global state as it is during the load.
+      Blockly.Events.setRecordUndo(true);
+      Blockly.Events.setGroup(false);
+      workspace.setResizesEnabled(true);
+      throw new Error("This program's blocks are damaged.", { cause });
     } finally {
       serializedBlocks = serializeBlocks();
     }
@@ -91,10 +115,10 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
     workspace.dispose();
   };
   try {
-    loadBlocks();
-  } catch (cause) {
+    loadBlocks(false);
+  } catch (error) {
     destroy();
-    throw new Error("This program's blocks are damaged.", { cause });
+    throw error;
   }
   workspace.addChangeListener((event) => {
     if (!event.isUiEvent || event instanceof Blockly.Events.BlockDrag) {
@@ -105,8 +129,10 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
   return {
     getSource,
     setSource(newSource) {
+      workspace.cancelCurrentGesture();
       currentSource = newSource;
-      loadBlocks();
+      // Earlier entries of the undo stack name the replaced blocks, so this must be one too.
+      loadBlocks(true);
       onChange?.(currentSource);
     },
     prepareRun() {

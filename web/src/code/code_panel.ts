@@ -1,14 +1,14 @@
 import { Api, type Arena, type ProgramLanguage, type Simulation } from "tickarena";
 import { copyLink } from "../clipboard";
 import { createButton, setMenuAction } from "../controls";
-import { createElement, getElement } from "../dom";
+import { createElement, getElement, showToast } from "../dom";
 import type { InputReporter } from "../input_reporter";
 import { makeLink } from "../links";
 import { reportError } from "../messages";
 import { DraftEditor, waitBriefly } from "./draft_editor";
 import { Drafts } from "./drafts";
-import { LANGUAGE_LABELS } from "./editor";
 import { getExamples } from "./examples";
+import { LANGUAGE_LABELS } from "./languages";
 import { printLine } from "./output_panel";
 import { ProgramRun } from "./program_run";
 import { fetchPythonFiles, preloadSandbox } from "./program_sandbox";
@@ -19,6 +19,8 @@ import type { OutputLine, PythonFiles } from "./protocol";
 export { showProgramsDialog };
 
 export interface CodePanelOptions {
+  /** The token of the page's link. */
+  linkToken: string;
   /** Replaces the arena as the target of programs. Each run resets it. */
   practice?: Simulation;
   inputReporter?: InputReporter;
@@ -43,10 +45,12 @@ class CodePanel {
     private readonly arena: Arena,
     private readonly options: CodePanelOptions,
   ) {
-    this.drafts = new Drafts(arena);
+    this.drafts = new Drafts(arena, options.linkToken);
     const api = new Api({ baseUrl: arena.baseUrl, token: arena.identityToken });
-    this.sync = new ProgramSync(api, arena, this.drafts);
-    this.draftEditor = new DraftEditor(this.drafts, this.sync, () => this.runProgram());
+    this.sync = new ProgramSync(api, arena, this.drafts, (name) =>
+      showToast(`Another tab or device has saved other text, so yours is now “${name}”.`),
+    );
+    this.draftEditor = new DraftEditor(arena, this.drafts, this.sync, () => this.runProgram());
   }
 
   async start(): Promise<void> {
@@ -63,6 +67,7 @@ class CodePanel {
         void this.selectLanguage(this.languageSelect.value as ProgramLanguage).catch(reportError),
     );
     setMenuAction(this.exampleSelect, () => this.loadExample());
+    this.exampleSelect.onfocus = () => this.showExamples();
     this.exampleSelect.before(this.languageSelect);
     this.exampleSelect.after(createButton("Programs…", () => this.showPrograms()));
     getElement("editor").after(this.draftEditor.status);
@@ -77,18 +82,23 @@ class CodePanel {
   }
 
   private async showLanguage(language: ProgramLanguage): Promise<void> {
-    const { draftEditor, languageSelect, exampleSelect } = this;
-    const examples = this.listExamples(language);
+    const { draftEditor, languageSelect } = this;
     languageSelect.disabled = true;
     try {
       this.pythonFiles ??= language === "python" ? await fetchPythonFiles() : undefined;
-      await draftEditor.showLanguage(language, examples[0][1]);
+      await draftEditor.showLanguage(language, this.listExamples(language)[0][1]);
     } finally {
       Object.assign(languageSelect, { disabled: false, value: draftEditor.language });
     }
+    this.showExamples();
+  }
+
+  private showExamples(): void {
+    const { exampleSelect } = this;
+    const { language } = this.draftEditor;
     exampleSelect.replaceChildren(
       exampleSelect.options[0],
-      ...examples.map(([title, source]) => new Option(title, source)),
+      ...this.listExamples(language).map(([title, source]) => new Option(title, source)),
       ...this.drafts
         .listOtherDrafts(language)
         .map(([name, source]) => new Option(`My program in “${name}”`, source)),
@@ -110,9 +120,7 @@ class CodePanel {
     if (isExample || confirm("Replace your program?")) {
       if (!isExample) {
         // The replaced text remains as an earlier version.
-        this.draftEditor
-          .prepareSave()()
-          .catch(() => undefined);
+        this.draftEditor.saveVersion();
       }
       editor.setSource(this.exampleSelect.value);
     }
@@ -126,9 +134,7 @@ class CodePanel {
       () => void practice?.reset(),
     );
     getElement("program-output").replaceChildren();
-    const saveProgram = this.draftEditor.prepareSave();
-    // The status shows a failure.
-    saveProgram().catch(() => undefined);
+    const saveProgram = this.draftEditor.saveVersion();
     this.stopButton.disabled = false;
     const showLine = (line: OutputLine) => {
       const { level, text, lineNumber } = line;
@@ -158,7 +164,7 @@ class CodePanel {
     const saveCopy = async () => {
       const name = prompt("Name of the new program");
       if (name) {
-        await draftEditor.prepareSave(name)();
+        await draftEditor.saveAs(name);
       }
     };
     const personalLink = `${makeLink(arena.identityToken)}&${new URLSearchParams({ name: arena.participantName })}`;
@@ -173,7 +179,7 @@ class CodePanel {
         await draftEditor.openProgram(program);
         await this.selectLanguage(program.language);
       },
-      onDelete: () => void draftEditor.verifyStatus(),
+      onDelete: () => void draftEditor.syncDrafts(),
       actions: {
         "Save as…": saveCopy,
         ...(arena.role === "student" && { "Link for another device": copyPersonalLink }),
@@ -182,6 +188,6 @@ class CodePanel {
   }
 }
 
-export async function startCodePanel(arena: Arena, options: CodePanelOptions = {}): Promise<void> {
+export async function startCodePanel(arena: Arena, options: CodePanelOptions): Promise<void> {
   await Promise.all([preloadSandbox(), new CodePanel(arena, options).start()]);
 }

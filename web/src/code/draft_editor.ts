@@ -1,12 +1,15 @@
-import { isRetryable, type ProgramLanguage, type StoredProgram } from "tickarena";
+import type { Arena, ProgramLanguage, StoredProgram } from "tickarena";
 import { createElement, getElement, showToast } from "../dom";
 import { describeError } from "../messages";
 import type { DraftOrigin, Drafts } from "./drafts";
-import { type Editor, LANGUAGE_LABELS, loadEditor } from "./editor";
+import { type Editor, loadEditor } from "./editor";
+import { LANGUAGE_LABELS } from "./languages";
 import type { ProgramSync } from "./program_sync";
 
 /** A draft is saved this long after its last change, and again after a failure. */
 const SAVE_DELAY_MS = 5000;
+/** An unchanged draft on the screen is compared with the servers' newest version this often. */
+const POLL_INTERVAL_MS = 10_000;
 /** After this time, the editor opens without waiting for the stored programs. */
 const RESPONSE_TIMEOUT_MS = 2000;
 
@@ -23,42 +26,52 @@ export class DraftEditor {
   /** The draft as this tab last read or wrote it. */
   private knownSource?: string;
   private hasWarned = false;
-  private readonly saveTimers = new Map<ProgramLanguage, ReturnType<typeof setTimeout>>();
-  private readonly saveErrors = new Map<ProgramLanguage, string>();
+  private syncTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
+    arena: Arena,
     private readonly drafts: Drafts,
     private readonly sync: ProgramSync,
     private readonly onRun: () => void,
   ) {
     // Each tab follows the stored draft, so an edit never starts from an outdated one.
-    for (const type of ["storage", "pageshow", "focus"]) {
-      addEventListener(type, () => this.loadDraft());
+    addEventListener("storage", () => this.loadDraft());
+    const refresh = () => {
+      this.loadDraft();
+      void this.syncDrafts();
+    };
+    for (const type of ["pageshow", "focus", "online", "visibilitychange"]) {
+      addEventListener(type, refresh);
     }
-    let { generation } = sync.arena.tickInfo;
-    sync.arena.on("tick", (info) => {
-      if (info.generation !== generation && this.knownSource !== undefined) {
+    // The panel has been opened again.
+    new IntersectionObserver(([{ isIntersecting }]) => isIntersecting && refresh()).observe(
+      getElement("code-panel"),
+    );
+    let { generation } = arena.tickInfo;
+    arena.on("tick", (info) => {
+      if (info.generation !== generation) {
         // A restore may have taken the stored programs back.
-        void this.verifyStatus();
-        this.scheduleSave(this.language);
+        void this.syncDrafts(listLanguages());
       }
       generation = info.generation;
     });
-    document.addEventListener("visibilitychange", () =>
-      [...this.saveTimers.keys()].forEach((language) => this.scheduleSave(language, 0)),
-    );
+    listLanguages().forEach((language) => drafts.importLegacyDraft(language));
   }
 
   /** `defaultSource` is shown if there is no draft. */
   async showLanguage(language: ProgramLanguage, defaultSource: string): Promise<void> {
-    const refresh = this.sync.refreshDraft(language).then(() => this.loadDraft());
-    const [createEditor] = await Promise.all([loadEditor(language), waitBriefly(refresh)]);
+    const [createEditor] = await Promise.all([
+      loadEditor(language),
+      waitBriefly(this.syncDrafts([language])),
+    ]);
     const parent = getElement("editor");
     const open = (source: string) => {
       parent.replaceChildren();
       const onChange = (text: string) => this.writeDraft(text);
       this.editor = createEditor({ parent, source, onChange, onRun: this.onRun });
     };
+    // Blocks report an edit only with the next frame, or when asked for their source.
+    (this.editor as Editor | undefined)?.getSource();
     (this.editor as Editor | undefined)?.destroy();
     this.language = language;
     this.knownSource = this.drafts.readSource(language);
@@ -69,34 +82,22 @@ export class DraftEditor {
       showToast(describeError(error));
       open(defaultSource);
     }
-    if (this.knownSource !== undefined) {
-      this.scheduleSave(language);
-    }
     this.showStatus();
   }
 
-  /** Returns a function that saves the present text, also if it has been edited since. */
-  prepareSave(name?: string): () => Promise<DraftOrigin> {
-    const { language } = this;
-    const source = this.editor.getSource();
-    this.writeDraft(source);
-    let result: Promise<DraftOrigin> | undefined;
-    const save = () => {
-      // The queue keeps the order of both.
-      void this.verifyStatus();
-      return this.saveDraft(language, source, name);
-    };
-    return () =>
-      (result ??= save().catch((error: unknown) => {
-        result = undefined;
-        throw error;
-      }));
+  /** Saves the present text. Returns a function that gets its version, also after further edits. */
+  saveVersion(): () => Promise<DraftOrigin> {
+    this.writeDraft(this.editor.getSource());
+    const getVersion = this.sync.prepareSave(this.language);
+    this.showStatus();
+    void this.syncDrafts();
+    return getVersion;
   }
 
-  /** Checks that the servers still have what the status calls saved. */
-  async verifyStatus(): Promise<void> {
-    await this.sync.verifyOrigin(this.language).catch(() => undefined);
-    this.showStatus();
+  async saveAs(name: string): Promise<void> {
+    this.writeDraft(this.editor.getSource());
+    await this.sync.saveDraftAs(this.language, name);
+    await this.syncDrafts();
   }
 
   /** The caller then shows the program's language. */
@@ -105,16 +106,46 @@ export class DraftEditor {
     this.loadDraft();
   }
 
+  /** Syncs the drafts of `languages` and all that have changes. The status shows a failure. */
+  async syncDrafts(languages = [this.language]): Promise<void> {
+    const { sync } = this;
+    const listChanged = () => listLanguages().filter((language) => sync.hasChanges(language));
+    const syncLanguage = (language: ProgramLanguage) =>
+      sync.syncDraft(language).catch(() => undefined);
+    clearTimeout(this.syncTimer);
+    this.syncTimer = undefined;
+    await Promise.all([...new Set([...languages, ...listChanged()])].map(syncLanguage));
+    this.loadDraft();
+    if (this.syncTimer === undefined) {
+      this.scheduleSync(listChanged().length > 0 ? SAVE_DELAY_MS : POLL_INTERVAL_MS);
+    }
+  }
+
+  private scheduleSync(delayMs: number): void {
+    clearTimeout(this.syncTimer);
+    this.syncTimer = setTimeout(() => {
+      const isShown = !document.hidden && !getElement("code-panel").hidden;
+      void this.syncDrafts(isShown ? [this.language] : []);
+    }, delayMs);
+  }
+
   private loadDraft(): void {
+    (this.editor as Editor | undefined)?.getSource();
     const source = this.drafts.readSource(this.language);
     if (this.editor && source !== undefined && source !== this.knownSource) {
       this.knownSource = source;
-      this.editor.setSource(source);
+      try {
+        this.editor.setSource(source);
+      } catch (error) {
+        showToast(describeError(error));
+      }
     }
     this.showStatus();
   }
 
-  private writeDraft(source: string): void {
+  private writeDraft(text: string): void {
+    // The servers store UTF-8, which has no unpaired surrogates.
+    const source = text.replace(/\p{Surrogate}/gu, "\ufffd");
     // Writing a loaded draft back could overwrite a still newer one.
     if (source === this.knownSource) {
       return;
@@ -124,47 +155,26 @@ export class DraftEditor {
       this.hasWarned = true;
       showToast("This browser does not keep your program. Wait for “saved” before you leave.");
     }
-    this.scheduleSave(this.language);
+    this.scheduleSync(SAVE_DELAY_MS);
     this.showStatus();
   }
 
-  private scheduleSave(language: ProgramLanguage, delayMs = SAVE_DELAY_MS): void {
-    clearTimeout(this.saveTimers.get(language));
-    const save = () => {
-      this.saveTimers.delete(language);
-      this.saveDraft(language).catch(() => undefined);
-    };
-    this.saveTimers.set(language, setTimeout(save, delayMs));
-  }
-
-  private async saveDraft(language: ProgramLanguage, source?: string, name?: string) {
-    try {
-      const origin = await this.sync.saveDraft(language, source, name);
-      this.saveErrors.delete(language);
-      if (origin.source !== this.drafts.readSource(language)) {
-        this.scheduleSave(language);
-      }
-      return origin;
-    } catch (error) {
-      this.saveErrors.set(language, describeError(error));
-      if (isRetryable(error)) {
-        this.scheduleSave(language);
-      }
-      throw error;
-    } finally {
-      this.showStatus();
-    }
-  }
-
   private showStatus(): void {
-    const { drafts, language } = this;
-    const [source, origin] = [drafts.readSource(language), drafts.readOrigin(language)];
-    const error = this.saveErrors.get(language);
-    const state =
-      origin && origin.source === source
-        ? `version ${origin.version} saved`
-        : `only in this browser${error ? `. ${error}` : ""}`;
+    const { kind, origin, error } = this.sync.getStatus(this.language);
+    const state = {
+      saved: `version ${origin?.version} saved`,
+      unconfirmed: `version ${origin?.version}, not confirmed by the servers`,
+      deleted: "deleted, and only in this browser",
+      unsaved: "only in this browser",
+    }[kind];
+    const cause = error ? `. ${describeError(error)}` : "";
     this.status.textContent =
-      source === undefined ? "" : `${origin?.name ?? LANGUAGE_LABELS[language]}: ${state}`;
+      this.drafts.readSource(this.language) === undefined
+        ? ""
+        : `${origin?.name ?? LANGUAGE_LABELS[this.language]}: ${state}${cause}`;
   }
+}
+
+function listLanguages(): ProgramLanguage[] {
+  return Object.keys(LANGUAGE_LABELS) as ProgramLanguage[];
 }

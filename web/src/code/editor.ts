@@ -5,12 +5,6 @@ import * as javascriptMode from "./javascript_mode";
 import * as pythonMode from "./python_mode";
 import { createTextEditor } from "./text_editor";
 
-export const LANGUAGE_LABELS: Record<ProgramLanguage, string> = {
-  blocks: "Blocks",
-  python: "Python",
-  javascript: "JavaScript",
-};
-
 export interface EditorOptions {
   parent: HTMLElement;
   source: string;

@@ -2,7 +2,8 @@ import type { Api, StoredProgram } from "tickarena";
 import { createButton, createRow, downloadFile, formatDate } from "../controls";
 import { createElement } from "../dom";
 import { describeError, reportError } from "../messages";
-import { type Editor, LANGUAGE_LABELS, loadEditor } from "./editor";
+import { type Editor, loadEditor } from "./editor";
+import { LANGUAGE_LABELS } from "./languages";
 
 const FILE_EXTENSIONS = { javascript: "js", python: "py", blocks: "json" };
 
