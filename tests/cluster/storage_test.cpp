@@ -26,7 +26,8 @@ class StorageCluster {
   /// `archive` holds a data directory to start from.
   explicit StorageCluster(LocalClusterOptions options = {}, const fs::path& archive = {}) {
     options.data_directory = get_path("cluster");
-    options.gateway_count = options.router_count = 1;
+    // An archive registers two of each, and finalize-upgrade needs all registered nodes.
+    options.gateway_count = options.router_count = archive.empty() ? 1 : 2;
     if (!archive.empty()) {
       EXPECT_EQ(CommandProcess({"-xf", archive, "-C", get_path("")}, "/bin/tar")
                     .wait_for_exit()
@@ -52,6 +53,11 @@ class StorageCluster {
   [[nodiscard]] std::string get_failure(Arguments arguments) const {
     const CommandResult result = run_command(select_cluster(std::move(arguments)));
     return result.exit_cause == "exit code 1" ? result.output : "";
+  }
+
+  void finalize_upgrade() const {
+    run_json({"finalize-upgrade"});
+    EXPECT_EQ(run_command(select_cluster({"wait"})).exit_cause, "exit code 0");
   }
 
   [[nodiscard]] ApiEndpoint get_endpoint(const Json& arena, const char* role) const {
@@ -405,6 +411,16 @@ void expect_recorded_responses(const StorageCluster& cluster, const fs::path& re
   }
 }
 
+void expect_running_arenas(const StorageCluster& cluster, physics::EngineVersion engine_version) {
+  for (const Json& arena : cluster.run_json({"arena", "list"})) {
+    if (const std::string id = arena.at("id").dump(); arena.at("state") != "imported") {
+      cluster.run_json({"arena", "pause", id});
+      EXPECT_GE(cluster.run_json({"replay", id}).at("matched_hash_count"), arena.at("tick"));
+      EXPECT_EQ(cluster.run_json({"arena", "show", id}).at("engine_version"), engine_version);
+    }
+  }
+}
+
 /// A failure means that users' data no longer opens. A release's files must never be rewritten.
 TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
   ASSERT_FALSE(fs::is_empty(RELEASE_DIRECTORY));
@@ -413,14 +429,9 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
     StorageCluster cluster({}, release / "data.tar.xz");
     EXPECT_EQ(cluster.replay_experiments(), expected_replays);
     expect_recorded_responses(cluster, release);
-    for (const Json& arena : cluster.run_json({"arena", "list"})) {
-      if (const std::string id = arena.at("id").dump(); arena.at("state") != "imported") {
-        cluster.run_json({"arena", "pause", id});
-        EXPECT_GE(cluster.run_json({"replay", id}).at("matched_hash_count"), arena.at("tick"));
-        EXPECT_EQ(cluster.run_json({"arena", "show", id}).at("engine_version"),
-                  physics::kEngineVersion);
-      }
-    }
+    expect_running_arenas(cluster, physics::kOldestCurrentVersion);
+    cluster.finalize_upgrade();
+    expect_running_arenas(cluster, physics::kEngineVersion);
     EXPECT_EQ(cluster.replay_experiments(), expected_replays);
     cluster.nodes->stop();
 
@@ -444,6 +455,7 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
 
 TEST(Storage, ExperimentAcrossEngineUpgradeIsExportedImportedAndForked) {
   const StorageCluster cluster({}, fs::path(RELEASE_DIRECTORY) / "0.1.0" / "data.tar.xz");
+  cluster.finalize_upgrade();
   const Json arenas = cluster.run_json({"arena", "list"});
   const Json arena = *std::find_if(arenas.begin(), arenas.end(), [](const Json& entry) {
     return entry.at("name") == "Archived";

@@ -18,6 +18,8 @@ class EngineUpgradeTest(DeploymentTest):
         with tarfile.open(ARCHIVE_PATH) as archive:
             archive.extractall(self.directory)
         self.start_local_cluster(self.directory / "cluster")
+        self.run_json_command("finalize-upgrade")
+        self.run_json_command("wait")
 
     def check_replay(self, source):
         """Returns the last tick, its engine version and its state hash."""

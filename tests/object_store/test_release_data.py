@@ -1,0 +1,31 @@
+"""A cluster on the disks, bucket and keys that release 0.4.0 left."""
+
+import json
+import tarfile
+
+from fixture import REPOSITORY
+from record_release import add_store, check_command, list_key_states, start_cluster
+from release_fixture import ReleaseDataTest
+from store_server import StoreServer
+
+
+class ReleaseStoreTest(ReleaseDataTest):
+    async def test_evicted_arena_replays_and_wakes_and_keys_keep_their_states(self):
+        cluster, directory = self.cluster, self.cluster.directory
+        with tarfile.open(REPOSITORY / "tests/releases/0.4.0/object_store.tar.xz") as archive:
+            archive.extractall(directory)
+        expected = json.loads((directory / "expected.json").read_text())
+        cluster.token_key = (directory / "token.key").read_bytes().split()[0]
+        cluster.api.admin_token = cluster.sign_token(role="admin", sub="checker")
+        add_store(cluster, self.enterContext(StoreServer(directory)))
+        await start_cluster(cluster)
+        run, arena_id = cluster.run_admin_command, expected["arena_id"]
+        for expected_version in 4, 5:
+            replay = await check_command(run, "replay", f"{arena_id}:1")
+            self.assertEqual(replay, expected["replay"])
+            self.assertEqual(await list_key_states(cluster), expected["keys"])
+            await check_command(run, "arena", "step", arena_id)
+            replay = await check_command(run, "replay", arena_id)
+            self.assertEqual(replay["engine_version"], expected_version)
+            await check_command(run, "finalize-upgrade")
+            await check_command(run, "wait")
