@@ -10,7 +10,6 @@
 #include "base/hash.hpp"
 #include "base/time.hpp"
 #include "history/records/history_chunk.hpp"
-#include "history/records/program_records.hpp"
 #include "simulation/formats/command.hpp"
 
 namespace tickarena {
@@ -349,11 +348,6 @@ Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
     TICKARENA_RETURN_IF_ERROR(apply_settings(arena, change, entry_version));
   } else if (change.has_approved_names()) {
     TICKARENA_RETURN_IF_ERROR(approve_names(arena, change));
-  } else if (change.has_program_change()) {
-    Result<pb::ProgramStore> programs =
-        change_programs(arena, change.program_change(), change.base_revision());
-    TICKARENA_RETURN_IF_ERROR(programs);
-    *result.mutable_programs() = std::move(*programs);
   } else if (change.has_cleared_students()) {
     clear_students(arena, change, entry_version);
   } else if (change.has_link_revocation()) {

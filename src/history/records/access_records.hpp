@@ -14,8 +14,8 @@ inline constexpr uint32_t kLinkParticipantCountMax = 4'096;
 /// As many as the world can block. A further removal is refused with kLimitExceeded.
 inline constexpr int kRemovedSubjectCountMax = 4'096;
 
-/// Applies a committed change. Its world commands are scheduled for the arena's next ticks, so they
-/// are as durable as the change itself.
+/// Applies a committed change other than one of programs. Its world commands are scheduled for the
+/// arena's next ticks, so they are as durable as the change itself.
 Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
                                              const pb::AccessChange& change);
 

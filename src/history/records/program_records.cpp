@@ -1,13 +1,15 @@
 #include "history/records/program_records.hpp"
 
 #include <algorithm>
-#include <set>
-#include <tuple>
 
 #include "history/records/history_chunk.hpp"
+#include "history/records/program_store.hpp"
 
 namespace tickarena {
 namespace {
+
+/// Entries up to format 3 keep this many runs of a round, and drop rounds in the order of reports.
+constexpr int kFormat3RunCountMax = 4;
 
 /// Returns 0 if `subject` has not joined.
 uint32_t find_program_owner_id(const pb::ArenaRecord& arena, const std::string& subject) {
@@ -30,119 +32,41 @@ const pb::ProgramVersion& get_newest_version(const pb::Program& program) {
   return *program.versions().rbegin();
 }
 
-/// Adds `program` with its newest version, without the frame.
-void add_program_summary(const pb::Program& program, pb::ParticipantPrograms& owner) {
+/// Adds `program` with only `version`, without the frame.
+void add_program_summary(const pb::Program& program, const pb::ProgramVersion& version,
+                         pb::ParticipantPrograms& owner) {
   pb::Program& summary = *owner.add_programs();
   summary.set_program_id(program.program_id());
   summary.set_name(program.name());
   summary.set_language(program.language());
-  pb::ProgramVersion& version = *summary.add_versions();
-  version.set_version(get_newest_version(program).version());
-  version.set_saved_at_unix_s(get_newest_version(program).saved_at_unix_s());
+  pb::ProgramVersion& listed_version = *summary.add_versions();
+  listed_version.set_version(version.version());
+  listed_version.set_saved_at_unix_s(version.saved_at_unix_s());
 }
 
-/// Returns the program ids and versions.
-std::set<std::pair<uint32_t, uint32_t>> list_round_versions(const pb::ParticipantPrograms& owner) {
-  std::set<std::pair<uint32_t, uint32_t>> versions;
-  for (const pb::RoundInput& input : owner.rounds()) {
-    for (const pb::ProgramRun& run : input.runs()) {
-      versions.emplace(run.program_id(), run.version());
+/// Returns the stored version of `program` that `request` repeats, or null.
+const pb::ProgramVersion* find_repeated_save(const pb::Program& program, const pb::Program& request,
+                                             uint64_t base_revision) {
+  const bool is_creation = request.program_id() == 0;
+  if (is_creation && program.language() != request.language()) {
+    return nullptr;
+  }
+  const pb::ProgramVersion& requested = request.versions(0);
+  // Later versions may have followed the one that the first copy saved.
+  for (const pb::ProgramVersion& version : program.versions()) {
+    if (version.version() == requested.version() + 1 && version.frame() == requested.frame() &&
+        (!is_creation || version.revision() > base_revision)) {
+      return &version;
     }
   }
-  return versions;
+  const pb::ProgramVersion& newest = get_newest_version(program);
+  return newest.frame() == requested.frame() ? &newest : nullptr;
 }
 
-/// Drops the least valuable version that is not a program's newest. A `program_id` other than 0
-/// selects that program. Returns false if there is none.
-bool drop_old_version(pb::ParticipantPrograms& owner, uint32_t program_id, bool keeps_runs) {
-  const auto round_versions = list_round_versions(owner);
-  std::tuple<bool, uint64_t> best_rank{true, UINT64_MAX};
-  std::pair<pb::Program*, int> best{nullptr, 0};
-  for (pb::Program& program : *owner.mutable_programs()) {
-    const bool is_selected = program_id == 0 || program_id == program.program_id();
-    for (int index = 0; is_selected && index + 1 < program.versions_size(); ++index) {
-      const pb::ProgramVersion& version = program.versions(index);
-      const bool has_run = round_versions.contains({program.program_id(), version.version()});
-      if (const std::tuple rank{has_run, version.revision()};
-          rank < best_rank && !(has_run && keeps_runs)) {
-        best_rank = rank;
-        best = {&program, index};
-      }
-    }
-  }
-  if (best.first != nullptr) {
-    best.first->mutable_versions()->DeleteSubrange(best.second, 1);
-  }
-  return best.first != nullptr;
-}
-
-/// The size that `owner` has without the versions that another participant's change may drop.
-size_t compute_retained_bytes(const pb::ParticipantPrograms& owner) {
-  const auto round_versions = list_round_versions(owner);
-  size_t byte_count = owner.ByteSizeLong();
-  for (const pb::Program& program : owner.programs()) {
-    for (int index = 0; index + 1 < program.versions_size(); ++index) {
-      const pb::ProgramVersion& version = program.versions(index);
-      if (!round_versions.contains({program.program_id(), version.version()})) {
-        byte_count -= version.ByteSizeLong();
-      }
-    }
-  }
-  return byte_count;
-}
-
-/// Replaces the entry of `owner` in `store`, and drops old versions to stay within the limits.
-Result<void> store_owner(pb::ProgramStore& store, pb::ParticipantPrograms owner) {
-  while (owner.ByteSizeLong() > kParticipantProgramBytesMax) {
-    if (!drop_old_version(owner, 0, /*keeps_runs=*/false)) {
-      return make_error(ErrorCode::kLimitExceeded,
-                        "the programs of participant_id={} would exceed {} compressed bytes; "
-                        "delete one of them",
-                        owner.participant_id(), kParticipantProgramBytesMax);
-    }
-  }
-  auto& owners = *store.mutable_participants();
-  const auto entry =
-      std::ranges::find(owners, owner.participant_id(), &pb::ParticipantPrograms::participant_id);
-  size_t byte_count = owner.ByteSizeLong();
-  for (const pb::ParticipantPrograms& other : owners) {
-    byte_count += other.participant_id() == owner.participant_id() ? 0 : other.ByteSizeLong();
-  }
-  if (byte_count > kArenaProgramBytesMax) {
-    size_t retained_bytes = compute_retained_bytes(owner);
-    for (const pb::ParticipantPrograms& other : owners) {
-      retained_bytes +=
-          other.participant_id() == owner.participant_id() ? 0 : compute_retained_bytes(other);
-    }
-    if (retained_bytes > kArenaProgramBytesMax) {
-      return make_error(ErrorCode::kLimitExceeded,
-                        "the programs of this arena would exceed {} compressed bytes",
-                        kArenaProgramBytesMax);
-    }
-  }
-  (entry != owners.end() ? *entry : *owners.Add()) = std::move(owner);
-  if (byte_count <= kArenaProgramBytesMax) {
-    return {};
-  }
-  // Those who use the most give up their old versions first.
-  std::set<std::pair<size_t, int>, std::greater<>> sizes;
-  for (int index = 0; index < owners.size(); ++index) {
-    sizes.emplace(owners[index].ByteSizeLong(), index);
-  }
-  while (byte_count > kArenaProgramBytesMax && !sizes.empty()) {
-    const auto [size, index] = sizes.extract(sizes.begin()).value();
-    if (drop_old_version(owners[index], 0, /*keeps_runs=*/true)) {
-      const size_t new_size = owners[index].ByteSizeLong();
-      byte_count -= size - new_size;
-      sizes.emplace(new_size, index);
-    }
-  }
-  return {};
-}
-
-/// Returns the id of the program in `owner`.
+/// Returns the id of the program in `owner`, and adds its summary to `result`.
 Result<uint32_t> save_program(const pb::ArenaRecord& arena, const pb::Program& request,
-                              uint64_t base_revision, pb::ParticipantPrograms& owner) {
+                              uint64_t base_revision, pb::ParticipantPrograms& owner,
+                              pb::ParticipantPrograms& result) {
   if (request.versions_size() != 1) {
     return make_error(ErrorCode::kMalformed, "a save needs exactly one version");
   }
@@ -153,8 +77,8 @@ Result<uint32_t> save_program(const pb::ArenaRecord& arena, const pb::Program& r
   pb::ProgramVersion version = request.versions(0);
   if (program != programs.end()) {
     const pb::ProgramVersion& newest = get_newest_version(*program);
-    if (newest.frame() == version.frame() &&
-        (request.program_id() != 0 || program->language() == request.language())) {
+    if (const auto* saved = find_repeated_save(*program, request, base_revision)) {
+      add_program_summary(*program, *saved, result);
       return program->program_id();
     }
     if (request.program_id() == 0) {
@@ -183,143 +107,234 @@ Result<uint32_t> save_program(const pb::ArenaRecord& arena, const pb::Program& r
   }
   version.set_version(version.version() + 1);
   version.set_revision(get_revision(arena));
+  add_program_summary(*program, version, result);
   *program->add_versions() = std::move(version);
   if (program->versions_size() > kProgramVersionCountMax) {
-    drop_old_version(owner, program->program_id(), /*keeps_runs=*/false);
+    drop_old_versions(owner, /*byte_count=*/1, program->program_id());
   }
   return program->program_id();
 }
 
-Result<void> add_round_input(const pb::RoundInput& report, pb::ParticipantPrograms& owner) {
+Result<void> add_run(const pb::ParticipantPrograms& owner, const pb::ProgramRun& run,
+                     bool has_format_3_rules, pb::RoundInput& input) {
+  const auto program = find_program(owner.programs(), run.program_id());
+  // A full arena may drop a version's source before its report arrives.
+  if (program == owner.programs().end() || run.version() > get_newest_version(*program).version() ||
+      (has_format_3_rules &&
+       std::ranges::count(program->versions(), run.version(), &pb::ProgramVersion::version) == 0)) {
+    return make_error(ErrorCode::kNotFound, "the caller has no program_id={} with version={}",
+                      run.program_id(), run.version());
+  }
+  auto& runs = *input.mutable_runs();
+  const auto is_repetition = [&](const pb::ProgramRun& other) {
+    return other.program_id() == run.program_id() && other.version() == run.version();
+  };
+  if (std::ranges::none_of(runs, is_repetition)) {
+    const bool stores_name =
+        has_format_3_rules ||
+        std::ranges::count(runs, run.program_id(), &pb::ProgramRun::program_id) == 0;
+    (*runs.Add() = run).set_name(stores_name ? program->name() : "");
+  }
+  if (has_format_3_rules) {
+    runs.DeleteSubrange(0, std::max(0, runs.size() - kFormat3RunCountMax));
+  }
+  return {};
+}
+
+Result<void> add_round_input(const pb::RoundInput& report, bool has_format_3_rules,
+                             pb::ParticipantPrograms& owner) {
   auto& rounds = *owner.mutable_rounds();
   const auto entry = std::ranges::find(rounds, report.round(), &pb::RoundInput::round);
+  if (!has_format_3_rules && entry == rounds.end() && rounds.size() >= kRoundInputCountMax) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "participant_id={} has reported the maximum of {} recent or future rounds",
+                      owner.participant_id(), kRoundInputCountMax);
+  }
   pb::RoundInput& input = entry != rounds.end() ? *entry : *rounds.Add();
   input.set_round(report.round());
   input.set_uses_keys(input.uses_keys() || report.uses_keys());
   for (const pb::ProgramRun& run : report.runs()) {
-    const auto program = find_program(owner.programs(), run.program_id());
-    if (program == owner.programs().end() ||
-        std::ranges::count(program->versions(), run.version(), &pb::ProgramVersion::version) == 0) {
-      return make_error(ErrorCode::kNotFound, "the caller has no program_id={} with version={}",
-                        run.program_id(), run.version());
-    }
-    auto& runs = *input.mutable_runs();
-    const auto is_repetition = [&](const pb::ProgramRun& other) {
-      return other.program_id() == run.program_id() && other.version() == run.version();
-    };
-    if (std::ranges::none_of(runs, is_repetition)) {
-      (*runs.Add() = run).set_name(program->name());
-    }
-    runs.DeleteSubrange(0, std::max(0, runs.size() - kRoundRunCountMax));
+    TICKARENA_RETURN_IF_ERROR(add_run(owner, run, has_format_3_rules, input));
   }
-  rounds.DeleteSubrange(0, std::max(0, rounds.size() - kRoundInputCountMax));
+  if (has_format_3_rules) {
+    rounds.DeleteSubrange(0, std::max<int>(0, rounds.size() - int{kRetainedRoundCount}));
+  }
   return {};
 }
 
-Result<void> delete_program(pb::ArenaRecord& arena, const pb::ProgramChange& change) {
-  const uint32_t program_id = change.deleted_program_id();
-  const uint32_t caller_id = find_program_owner_id(arena, change.subject());
-  for (int index = 0; index < arena.programs().participants_size(); ++index) {
-    pb::ParticipantPrograms& owner = *arena.mutable_programs()->mutable_participants(index);
-    const auto program = find_program(*owner.mutable_programs(), program_id);
-    if (program == owner.mutable_programs()->end()) {
-      continue;
-    }
-    if (!change.is_teacher() && owner.participant_id() != caller_id) {
-      return make_program_not_found_error(program_id);
-    }
-    if (!change.is_teacher() && std::ranges::any_of(list_round_versions(owner), [&](auto version) {
-          return version.first == program_id;
-        })) {
-      return make_error(ErrorCode::kConflict,
-                        "program_id={} ran in a round, so only a teacher can delete it",
-                        program_id);
-    }
-    owner.mutable_programs()->erase(program);
-    owner.set_deletion_revision(get_revision(arena));
-    return {};
+/// Returns the entry at `index`, if any, without the inputs up to `expired_round`.
+pb::ParticipantPrograms read_entry(const pb::ProgramStore& store, std::optional<int> index,
+                                   uint32_t expired_round) {
+  pb::ParticipantPrograms owner =
+      parse_participant_programs(index ? ByteView(store.participants(*index)) : "");
+  auto& rounds = *owner.mutable_rounds();
+  const auto is_expired = [&](const pb::RoundInput& input) {
+    return input.round() <= expired_round;
+  };
+  if (expired_round != 0) {
+    rounds.erase(std::remove_if(rounds.begin(), rounds.end(), is_expired), rounds.end());
   }
-  // A repeated deletion succeeds.
-  return program_id != 0 && program_id <= arena.programs().last_program_id()
-             ? Result<void>()
-             : make_program_not_found_error(program_id);
+  return owner;
 }
 
-}  // namespace
-
-Result<pb::ProgramStore> change_programs(pb::ArenaRecord& arena, const pb::ProgramChange& change,
-                                         uint64_t base_revision) {
-  pb::ProgramStore result;
-  if (change.has_deleted_program_id()) {
-    return delete_program(arena, change).map([&] { return result; });
+Result<void> delete_program(pb::ArenaRecord& arena, ProgramEvictor& evictor,
+                            const pb::ProgramChange& change, uint32_t expired_round) {
+  const uint32_t program_id = change.deleted_program_id();
+  const std::optional<int> index = find_program_entry(arena.programs(), program_id);
+  if (!index) {
+    // A repeated deletion succeeds.
+    return program_id != 0 && program_id <= arena.programs().last_program_id()
+               ? Result<void>()
+               : make_program_not_found_error(program_id);
   }
+  pb::ParticipantPrograms owner = read_entry(arena.programs(), index, expired_round);
+  const auto program = find_program(owner.programs(), program_id);
+  if (program == owner.programs().end() ||
+      (!change.is_teacher() &&
+       owner.participant_id() != find_program_owner_id(arena, change.subject()))) {
+    return make_program_not_found_error(program_id);
+  }
+  const auto has_run = [&](const pb::RoundInput& input) {
+    return std::ranges::count(input.runs(), program_id, &pb::ProgramRun::program_id) != 0;
+  };
+  if (!change.is_teacher() && std::ranges::any_of(owner.rounds(), has_run)) {
+    return make_error(ErrorCode::kConflict,
+                      "program_id={} ran in a round, so only a teacher can delete it", program_id);
+  }
+  owner.mutable_programs()->erase(program);
+  owner.set_deletion_revision(get_revision(arena));
+  evictor.write_entry(*arena.mutable_programs(), *index, owner);
+  return {};
+}
+
+/// Applies a save or a report.
+Result<pb::ProgramStore> change_own_entry(pb::ArenaRecord& arena, ProgramEvictor& evictor,
+                                          const pb::AccessChange& access_change,
+                                          uint32_t expired_round, bool has_format_3_rules) {
+  const pb::ProgramChange& change = access_change.program_change();
   const uint32_t owner_id = find_program_owner_id(arena, change.subject());
   if (owner_id == 0) {
     return make_error(ErrorCode::kPermissionDenied,
                       "only a participant who has joined arena_id={} can have programs in it",
                       arena.arena_id());
   }
-  const auto& owners = arena.programs().participants();
-  const auto entry = std::ranges::find(owners, owner_id, &pb::ParticipantPrograms::participant_id);
-  pb::ParticipantPrograms owner = entry != owners.end() ? *entry : pb::ParticipantPrograms();
+  pb::ParticipantPrograms owner = read_entry(
+      arena.programs(), find_participant_entry(arena.programs(), owner_id), expired_round);
   owner.set_participant_id(owner_id);
+  pb::ProgramStore result;
   uint32_t program_id = 0;
   if (change.has_saved_program()) {
+    pb::ParticipantPrograms summary;
+    summary.set_participant_id(owner_id);
     const Result<uint32_t> saved_id =
-        save_program(arena, change.saved_program(), base_revision, owner);
+        save_program(arena, change.saved_program(), access_change.base_revision(), owner, summary);
     TICKARENA_RETURN_IF_ERROR(saved_id);
     program_id = *saved_id;
-    result.add_participants()->set_participant_id(owner_id);
-    add_program_summary(*find_program(owner.programs(), program_id),
-                        *result.mutable_participants(0));
+    result.add_participants(summary.SerializeAsString());
   } else {
-    TICKARENA_RETURN_IF_ERROR(add_round_input(change.round_input(), owner));
+    TICKARENA_RETURN_IF_ERROR(add_round_input(change.round_input(), has_format_3_rules, owner));
   }
   pb::ProgramStore& store = *arena.mutable_programs();
-  TICKARENA_RETURN_IF_ERROR(store_owner(store, std::move(owner)));
+  TICKARENA_RETURN_IF_ERROR(evictor.store_owner(store, std::move(owner), has_format_3_rules));
   store.set_last_program_id(std::max(store.last_program_id(), program_id));
   return result;
 }
 
-Result<pb::ProgramStore> read_programs(const pb::ArenaRecord& arena,
-                                       const pb::ProgramQuery& query) {
-  const uint32_t caller_id = query.is_teacher() ? 0 : find_program_owner_id(arena, query.subject());
-  pb::ProgramStore result;
-  for (const pb::ParticipantPrograms& owner : arena.programs().participants()) {
-    const auto program = find_program(owner.programs(), query.program_id());
-    if ((!query.is_teacher() && owner.participant_id() != caller_id) ||
-        (query.program_id() != 0 && program == owner.programs().end())) {
-      continue;
-    }
-    pb::ParticipantPrograms& listed = *result.add_participants();
-    listed.set_participant_id(owner.participant_id());
-    if (query.program_id() == 0) {
-      *listed.mutable_rounds() = owner.rounds();
-      for (const pb::Program& listed_program : owner.programs()) {
-        add_program_summary(listed_program, listed);
-      }
-      continue;
-    }
-    const uint32_t number =
-        query.version() != 0 ? query.version() : get_newest_version(*program).version();
-    if (std::ranges::count(program->versions(), number, &pb::ProgramVersion::version) == 0) {
-      return make_error(ErrorCode::kNotFound, "program_id={} does not have version={}",
-                        query.program_id(), number);
-    }
-    for (pb::ProgramVersion& version : *(*listed.add_programs() = *program).mutable_versions()) {
-      if (version.version() != number) {
-        version.clear_frame();
-      }
-    }
-    return result;
+/// Returns the inputs of `owner` and each program's newest version.
+pb::ParticipantPrograms list_entry(pb::ParticipantPrograms owner) {
+  pb::ParticipantPrograms listed;
+  listed.set_participant_id(owner.participant_id());
+  listed.mutable_rounds()->Swap(owner.mutable_rounds());
+  for (const pb::Program& program : owner.programs()) {
+    add_program_summary(program, get_newest_version(program), listed);
   }
-  return query.program_id() == 0 ? Result<pb::ProgramStore>(std::move(result))
-                                 : make_program_not_found_error(query.program_id());
+  return listed;
+}
+
+/// Returns the program that `query` names, with the frame of one version.
+Result<pb::ParticipantPrograms> read_program(const pb::ParticipantPrograms& owner,
+                                             const pb::ProgramQuery& query) {
+  const auto program = find_program(owner.programs(), query.program_id());
+  if (program == owner.programs().end()) {
+    return make_program_not_found_error(query.program_id());
+  }
+  const uint32_t number =
+      query.version() != 0 ? query.version() : get_newest_version(*program).version();
+  if (std::ranges::count(program->versions(), number, &pb::ProgramVersion::version) == 0) {
+    return make_error(ErrorCode::kNotFound, "program_id={} does not have version={}",
+                      query.program_id(), number);
+  }
+  pb::ParticipantPrograms listed;
+  listed.set_participant_id(owner.participant_id());
+  for (pb::ProgramVersion& version : *(*listed.add_programs() = *program).mutable_versions()) {
+    if (version.version() != number) {
+      version.clear_frame();
+    }
+  }
+  return listed;
+}
+
+}  // namespace
+
+Result<pb::ProgramStore> change_programs(pb::ArenaRecord& arena, ProgramEvictor& evictor,
+                                         const pb::AccessChange& change, uint32_t entry_version) {
+  const bool has_format_3_rules = entry_version <= 3;
+  const uint32_t played_round_count = change.program_change().played_round_count();
+  const uint32_t expired_round =
+      has_format_3_rules
+          ? 0
+          : std::max(arena.programs().expired_round(),
+                     played_round_count - std::min(played_round_count, kRetainedRoundCount));
+  Result<pb::ProgramStore> result =
+      change.program_change().has_deleted_program_id()
+          ? delete_program(arena, evictor, change.program_change(), expired_round).map([] {
+              return pb::ProgramStore();
+            })
+          : change_own_entry(arena, evictor, change, expired_round, has_format_3_rules);
+  if (result && expired_round != 0) {
+    arena.mutable_programs()->set_expired_round(expired_round);
+  }
+  return result;
+}
+
+pb::ProgramStore select_program_entries(const pb::ArenaRecord& arena,
+                                        const pb::ProgramQuery& query) {
+  const pb::ProgramStore& store = arena.programs();
+  if (query.is_teacher() && query.program_id() == 0) {
+    return store;
+  }
+  pb::ProgramStore selection;
+  if (const std::optional<int> index =
+          query.is_teacher()
+              ? find_program_entry(store, query.program_id())
+              : find_participant_entry(store, find_program_owner_id(arena, query.subject()))) {
+    selection.add_participants(store.participants(*index));
+  }
+  return selection;
+}
+
+Result<pb::ProgramStore> answer_program_query(const pb::ProgramStore& selection,
+                                              const pb::ProgramQuery& query) {
+  if (query.program_id() != 0 && selection.participants().empty()) {
+    return make_program_not_found_error(query.program_id());
+  }
+  pb::ProgramStore result;
+  for (const Bytes& entry : selection.participants()) {
+    pb::ParticipantPrograms owner = parse_participant_programs(entry);
+    const Result<pb::ParticipantPrograms> listed =
+        query.program_id() == 0 ? list_entry(std::move(owner)) : read_program(owner, query);
+    TICKARENA_RETURN_IF_ERROR(listed);
+    result.add_participants(listed->SerializeAsString());
+  }
+  return result;
 }
 
 bool is_valid_program_store(const pb::ProgramStore& store) {
-  return std::ranges::all_of(store.participants(), [](const pb::ParticipantPrograms& owner) {
-    return owner.ByteSizeLong() <= 2 * kParticipantProgramBytesMax &&
+  return std::ranges::all_of(store.participants(), [](const Bytes& entry) {
+    pb::ParticipantPrograms owner = parse_participant_programs(entry);
+    owner.DiscardUnknownFields();
+    // Searches and limits rely on the canonical encoding.
+    return entry.size() <= 2 * kParticipantProgramBytesMax && owner.SerializeAsString() == entry &&
            std::ranges::none_of(owner.programs(), [](const pb::Program& program) {
              return program.versions().empty();
            });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/error.hpp"
+#include "history/records/program_eviction.hpp"
 #include "proto/partition.pb.h"
 
 /// Students' programs in an arena's record. docs/programming.md states the limits.
@@ -8,25 +8,29 @@ namespace tickarena {
 
 /// Of one version's frame.
 inline constexpr size_t kProgramFrameBytesMax = 16 << 10;
-/// Beyond these three, old versions are dropped: last those that ran in a round, and never a
-/// program's newest. If that does not suffice, a save is refused with kLimitExceeded.
+/// Of one program. A further one replaces an old one; see drop_old_versions().
 inline constexpr int kProgramVersionCountMax = 32;
-inline constexpr size_t kParticipantProgramBytesMax = 48 << 10;
-inline constexpr size_t kArenaProgramBytesMax = 4 << 20;
 /// Of one participant. A further one is refused with kLimitExceeded.
 inline constexpr int kProgramCountMax = 16;
-/// Of one participant, and of one round. A further one replaces the oldest.
-inline constexpr int kRoundInputCountMax = 32;
-inline constexpr int kRoundRunCountMax = 4;
+/// The inputs of a round expire only once a change proves that this many later ones have run.
+inline constexpr uint32_t kRetainedRoundCount = 32;
+/// Of one participant. A report of a further round is refused with kLimitExceeded until some
+/// expire.
+inline constexpr int kRoundInputCountMax = 2 * kRetainedRoundCount;
 
-/// Returns the saved program with its newest version, without the frame; otherwise nothing. A save
-/// that would replace a version which its sender has not seen fails with kConflict. A repeated or
-/// delayed copy of `change` has no effect; `base_revision` is the arena's before its first copy.
-/// An error changes nothing.
-Result<pb::ProgramStore> change_programs(pb::ArenaRecord& arena, const pb::ProgramChange& change,
-                                         uint64_t base_revision);
+/// Applies `change.program_change()` by the rules of the format `entry_version`. Returns the saved
+/// program with the saved version, without the frame; otherwise nothing. A save that would replace
+/// a version which its sender has not seen fails with kConflict. A repeated or delayed copy of
+/// `change` has no effect. An error changes nothing. `evictor` belongs to `arena`.
+Result<pb::ProgramStore> change_programs(pb::ArenaRecord& arena, ProgramEvictor& evictor,
+                                         const pb::AccessChange& change, uint32_t entry_version);
 
-Result<pb::ProgramStore> read_programs(const pb::ArenaRecord& arena, const pb::ProgramQuery& query);
+/// Returns a copy of the entries that answer_program_query() needs.
+[[nodiscard]] pb::ProgramStore select_program_entries(const pb::ArenaRecord& arena,
+                                                      const pb::ProgramQuery& query);
+/// Parses every entry of `selection`.
+Result<pb::ProgramStore> answer_program_query(const pb::ProgramStore& selection,
+                                              const pb::ProgramQuery& query);
 
 /// Returns false if `store` breaks a rule on which the functions above rely.
 [[nodiscard]] bool is_valid_program_store(const pb::ProgramStore& store);

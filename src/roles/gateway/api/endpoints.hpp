@@ -28,8 +28,8 @@ struct Endpoints {
         verification_waiter(environment, requester),
         arenas(environment, cluster, requester, directory, controller, creator, quotas),
         access(environment, cluster, authority, requester, replays, verification_waiter),
-        matches(environment, requester, replays, verification_waiter),
-        programs(environment, requester),
+        programs(environment, requester, replays),
+        matches(environment, requester, replays, verification_waiter, programs),
         scenes(replays, verification_waiter),
         join(environment, network, cluster, authority),
         experiments(environment, requester, directory, creator, replays, verification_waiter),
@@ -53,8 +53,8 @@ struct Endpoints {
 
   ArenaEndpoints arenas;
   AccessEndpoints access;
-  MatchEndpoints matches;
   ProgramEndpoints programs;
+  MatchEndpoints matches;
   SceneEndpoint scenes;
   JoinEndpoint join;
   ExperimentEndpoints experiments;

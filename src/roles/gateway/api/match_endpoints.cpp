@@ -4,7 +4,6 @@
 
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
-#include "roles/gateway/api/program_endpoints.hpp"
 #include "simulation/world/world.hpp"
 
 namespace tickarena {
@@ -77,10 +76,12 @@ Result<void> MatchEndpoints::inspect_results(const CallPointer& call) {
 
 void MatchEndpoints::send_results(const CallPointer& call, Tick tick, bool is_csv) {
   const auto send = [=, this](const match::ParticipantNames& names,
-                              const std::optional<match::RoundInputs>& inputs) {
-    const auto format_results = [names, inputs, is_csv](const world::World& world) {
+                              const ProgramEndpoints::StorePointer& listing) {
+    const auto format_results = [names, listing, is_csv](const world::World& world) {
       match::Results results = world.collect_results().value();
-      results.inputs = inputs;
+      if (listing != nullptr) {
+        results.inputs = collect_round_inputs(*listing);
+      }
       return is_csv ? match::format_results_csv(results, names)
                     : match::format_results_json(results, names);
     };
@@ -93,11 +94,10 @@ void MatchEndpoints::send_results(const CallPointer& call, Tick tick, bool is_cs
   };
   load_participant_names(call, {}, [=, this](const match::ParticipantNames& names) {
     if (!api::parse_query_flag(call->request, "inputs").value_or(false)) {
-      send(names, std::nullopt);
+      send(names, nullptr);
       return;
     }
-    load_round_inputs(requester_, call,
-                      [send, names](const match::RoundInputs& inputs) { send(names, inputs); });
+    programs_.load_listing(call, std::bind_front(send, names));
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "roles/gateway/api/api_call.hpp"
+#include "roles/gateway/api/program_endpoints.hpp"
 #include "roles/gateway/jobs/replay_jobs.hpp"
 #include "roles/gateway/jobs/verification_waiter.hpp"
 #include "simulation/match/report.hpp"
@@ -15,11 +15,12 @@ void load_match_definition(ReplayJobs& replays, const CallPointer& call,
 class MatchEndpoints {
  public:
   MatchEndpoints(Environment& environment, ArenaRequester& requester, ReplayJobs& replays,
-                 VerificationWaiter& verification_waiter)
+                 VerificationWaiter& verification_waiter, ProgramEndpoints& programs)
       : environment_(environment),
         requester_(requester),
         replays_(replays),
-        verification_waiter_(verification_waiter) {}
+        verification_waiter_(verification_waiter),
+        programs_(programs) {}
 
   Result<void> inspect_results(const CallPointer& call);
   Result<void> list_approved_names(const CallPointer& call);
@@ -38,6 +39,7 @@ class MatchEndpoints {
   ArenaRequester& requester_;
   ReplayJobs& replays_;
   VerificationWaiter& verification_waiter_;
+  ProgramEndpoints& programs_;
   /// Response bodies, by arena and pb::ArenaDescription::approved_names_hash.
   std::map<std::pair<ArenaId, uint64_t>, Bytes> cached_name_lists_;
 };

@@ -3,10 +3,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/compression.hpp"
-#include "base/hash.hpp"
 #include "history/records/program_records.hpp"
+#include "history/records/program_store.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
+#include "simulation/world/world.hpp"
 
 namespace tickarena {
 namespace {
@@ -33,7 +34,8 @@ nlohmann::json describe_program(uint32_t participant_id, const pb::Program& prog
 /// Each program of `store` has one version.
 nlohmann::json describe_programs(const pb::ProgramStore& store) {
   nlohmann::json programs = nlohmann::json::array();
-  for (const pb::ParticipantPrograms& owner : store.participants()) {
+  for (const Bytes& entry : store.participants()) {
+    const pb::ParticipantPrograms owner = parse_participant_programs(entry);
     for (const pb::Program& program : owner.programs()) {
       programs.push_back(describe_program(owner.participant_id(), program, program.versions(0)));
     }
@@ -43,7 +45,7 @@ nlohmann::json describe_programs(const pb::ProgramStore& store) {
 
 /// `store` has one program, of which one version has its frame.
 Result<HttpResponse> make_source_response(const pb::ProgramStore& store) {
-  const pb::ParticipantPrograms& owner = store.participants(0);
+  const pb::ParticipantPrograms owner = parse_participant_programs(store.participants(0));
   const pb::Program& program = owner.programs(0);
   nlohmann::json body;
   nlohmann::json versions = nlohmann::json::array();
@@ -61,19 +63,17 @@ Result<HttpResponse> make_source_response(const pb::ProgramStore& store) {
   return make_program_response(body);
 }
 
-void query_programs(ArenaRequester& requester, const CallPointer& call, pb::ProgramQuery query,
-                    std::function<void(const pb::ProgramStore&)> on_loaded) {
-  query.set_arena_id(call->arena_id.value);
-  query.set_subject(call->claims.subject);
-  query.set_is_teacher(call->claims.role >= Role::kTeacher);
-  pb::ArenaRequest request;
-  *request.mutable_program_query() = std::move(query);
-  requester.send_request(
-      get_partition_id(call->arena_id), std::move(request),
-      [call, on_loaded = std::move(on_loaded)](const Result<pb::ArenaResponse>& response) {
-        response ? on_loaded(response->programs())
-                 : call->respond(tl::unexpected(response.error()));
-      });
+/// Returns the number of rounds that have run, in decimal.
+Bytes count_played_rounds(const world::World& world) {
+  const Result<match::Results> results = world.collect_results();
+  return std::to_string(results && !results->rounds.empty() ? results->rounds.back().status.round
+                                                            : 0);
+}
+
+/// True if `change` may succeed once the inputs of old rounds have expired.
+bool is_blocked_by_inputs(const pb::ProgramChange& change, ErrorCode code) {
+  return change.has_round_input() ? code == ErrorCode::kLimitExceeded
+                                  : change.has_deleted_program_id() && code == ErrorCode::kConflict;
 }
 
 Result<uint32_t> get_program_id(const ApiCall& call) {
@@ -85,28 +85,60 @@ Result<uint32_t> get_program_id(const ApiCall& call) {
 
 }  // namespace
 
-void load_round_inputs(ArenaRequester& requester, const CallPointer& call,
-                       std::function<void(const match::RoundInputs&)> on_loaded) {
-  query_programs(requester, call, {},
-                 [on_loaded = std::move(on_loaded)](const pb::ProgramStore& store) {
-                   match::RoundInputs inputs;
-                   for (const pb::ParticipantPrograms& owner : store.participants()) {
-                     for (const pb::RoundInput& report : owner.rounds()) {
-                       match::RoundInput& input =
-                           inputs[{report.round(), ParticipantId{owner.participant_id()}}];
-                       input.uses_keys = report.uses_keys();
-                       for (const pb::ProgramRun& run : report.runs()) {
-                         input.runs.push_back({run.program_id(), run.version(), run.name()});
-                       }
-                     }
-                   }
-                   on_loaded(inputs);
-                 });
+match::RoundInputs collect_round_inputs(const pb::ProgramStore& listing) {
+  match::RoundInputs inputs;
+  for (const Bytes& entry : listing.participants()) {
+    const pb::ParticipantPrograms owner = parse_participant_programs(entry);
+    for (const pb::RoundInput& report : owner.rounds()) {
+      match::RoundInput& input = inputs[{report.round(), ParticipantId{owner.participant_id()}}];
+      input.uses_keys = report.uses_keys();
+      std::map<uint32_t, std::string> names;
+      for (const pb::ProgramRun& run : report.runs()) {
+        const std::string& name = names.try_emplace(run.program_id(), run.name()).first->second;
+        input.runs.push_back({run.program_id(), run.version(), name});
+      }
+    }
+  }
+  return inputs;
+}
+
+void ProgramEndpoints::query_programs(const CallPointer& call, pb::ProgramQuery query,
+                                      StoreCallback on_loaded) {
+  query.set_arena_id(call->arena_id.value);
+  query.set_subject(call->claims.subject);
+  query.set_is_teacher(call->claims.role >= Role::kTeacher);
+  pb::ArenaRequest request;
+  *request.mutable_program_query() = std::move(query);
+  requester_.send_request(
+      get_partition_id(call->arena_id), std::move(request),
+      [call, on_loaded = std::move(on_loaded)](Result<pb::ArenaResponse> response) {
+        response ? on_loaded(
+                       std::make_shared<pb::ProgramStore>(std::move(*response->mutable_programs())))
+                 : call->respond(tl::unexpected(response.error()));
+      });
+}
+
+void ProgramEndpoints::load_listing(const CallPointer& call, StoreCallback on_loaded) {
+  const Result<UsageLease> lease =
+      call->claims.role >= Role::kTeacher ? listing_limiter_.acquire(call->claims) : UsageLease();
+  if (!lease) {
+    call->respond(tl::unexpected(lease.error()));
+    return;
+  }
+  call->respond = [lease = *lease,
+                   respond = std::move(call->respond)](Result<HttpResponse> response) mutable {
+    lease.reset();
+    respond(std::move(response));
+  };
+  query_programs(call, {}, std::move(on_loaded));
 }
 
 Result<void> ProgramEndpoints::list_programs(const CallPointer& call) {
-  query_programs(requester_, call, {}, [call](const pb::ProgramStore& store) {
-    call->respond(make_program_response({{"programs", describe_programs(store)}}));
+  load_listing(call, [this, call](const StorePointer& store) {
+    run_in_background<HttpResponse>(
+        environment_,
+        [store] { return make_program_response({{"programs", describe_programs(*store)}}); },
+        [call](Result<HttpResponse> response) { call->respond(std::move(response)); });
   });
   return {};
 }
@@ -120,8 +152,8 @@ Result<void> ProgramEndpoints::inspect_program(const CallPointer& call) {
   pb::ProgramQuery query;
   query.set_program_id(*program_id);
   query.set_version(static_cast<uint32_t>(*version));
-  query_programs(requester_, call, std::move(query), [call](const pb::ProgramStore& store) {
-    call->respond(make_source_response(store));
+  query_programs(call, std::move(query), [call](const StorePointer& store) {
+    call->respond(make_source_response(*store));
   });
   return {};
 }
@@ -142,52 +174,63 @@ Result<void> ProgramEndpoints::save_program(const CallPointer& call) {
   version.set_saved_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
   pb::ProgramChange change;
   *change.mutable_saved_program() = std::move(*program);
-  return submit_change(call, std::move(change));
+  submit_change(call, std::move(change));
+  return {};
 }
 
 Result<void> ProgramEndpoints::delete_program(const CallPointer& call) {
-  return get_program_id(*call).and_then([&](uint32_t program_id) {
+  if (call->request.find_query_parameter("version")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a single version cannot be deleted; omit the parameter version to delete "
+                      "the program with all its versions");
+  }
+  return get_program_id(*call).map([&](uint32_t program_id) {
     pb::ProgramChange change;
     change.set_deleted_program_id(program_id);
-    return submit_change(call, std::move(change));
+    submit_change(call, std::move(change));
   });
 }
 
 Result<void> ProgramEndpoints::report_input(const CallPointer& call) {
-  return api::parse_input_request(call->request.body).and_then([&](const pb::RoundInput& input) {
+  return api::parse_input_request(call->request.body).map([&](const pb::RoundInput& input) {
     pb::ProgramChange change;
     *change.mutable_round_input() = input;
-    return submit_change(call, std::move(change));
+    submit_change(call, std::move(change));
   });
 }
 
-Result<void> ProgramEndpoints::submit_change(const CallPointer& call, pb::ProgramChange change) {
-  if (buckets_.size() == kBucketCountMax) {
-    buckets_.clear();
-  }
-  const uint64_t key = hash_bytes(call->claims.subject, call->arena_id.value);
-  TokenBucket& bucket =
-      buckets_.try_emplace(key, kChangesPerSecond, kChangeBurstCount).first->second;
-  if (!bucket.try_consume(environment_.get_time())) {
-    return make_error(ErrorCode::kRateLimited,
-                      "a participant can change programs at most {} times per second",
-                      kChangesPerSecond);
-  }
+void ProgramEndpoints::submit_change(const CallPointer& call, pb::ProgramChange change) {
   change.set_subject(call->claims.subject);
   change.set_is_teacher(call->claims.role >= Role::kTeacher);
   pb::AccessChange access_change;
-  *access_change.mutable_program_change() = std::move(change);
-  requester_.send_request(get_partition_id(call->arena_id),
-                          make_access_request(environment_, *call, std::move(access_change)),
-                          [call](const Result<pb::ArenaResponse>& response) {
-                            call->respond(response.map([](const pb::ArenaResponse& changed) {
-                              const nlohmann::json programs =
-                                  describe_programs(changed.access().programs());
-                              return programs.empty() ? HttpResponse{.status = 204}
-                                                      : make_program_response(programs[0]);
-                            }));
-                          });
-  return {};
+  *access_change.mutable_program_change() = change;
+  requester_.send_request(
+      get_partition_id(call->arena_id),
+      make_access_request(environment_, *call, std::move(access_change)),
+      [this, call, change = std::move(change)](const Result<pb::ArenaResponse>& response) {
+        if (!response && change.played_round_count() == 0 &&
+            is_blocked_by_inputs(change, response.error().code)) {
+          resubmit_with_round_count(call, change, response.error());
+          return;
+        }
+        call->respond(response.map([](const pb::ArenaResponse& changed) {
+          const nlohmann::json programs = describe_programs(changed.access().programs());
+          return programs.empty() ? HttpResponse{.status = 204}
+                                  : make_program_response(programs[0]);
+        }));
+      });
+}
+
+void ProgramEndpoints::resubmit_with_round_count(const CallPointer& call, pb::ProgramChange change,
+                                                 const Error& refusal) {
+  replays_.read_world(
+      call->claims, make_replay_request(*call, {call->arena.verified_tick()}), count_played_rounds,
+      [this, call, change = std::move(change), refusal](const Result<Bytes>& count) mutable {
+        change.set_played_round_count(std::stoul(count.value_or("0")));
+        change.played_round_count() > kRetainedRoundCount
+            ? submit_change(call, std::move(change))
+            : call->respond(tl::unexpected(count ? refusal : count.error()));
+      });
 }
 
 }  // namespace tickarena

@@ -1,24 +1,22 @@
 #pragma once
 
-#include <map>
-
-#include "base/token_bucket.hpp"
 #include "cluster/directory/arena_requester.hpp"
 #include "roles/gateway/api/api_call.hpp"
 #include "simulation/match/report.hpp"
 
 namespace tickarena {
 
-/// Reads what the clients have reported for each round. Responds with the error, or calls
-/// `on_loaded`.
-void load_round_inputs(ArenaRequester& requester, const CallPointer& call,
-                       std::function<void(const match::RoundInputs&)> on_loaded);
+/// Returns what the clients have reported for each round.
+[[nodiscard]] match::RoundInputs collect_round_inputs(const pb::ProgramStore& listing);
 
 /// Serves students' stored programs. A student reaches only their own, and a teacher reads all.
 class ProgramEndpoints {
  public:
-  ProgramEndpoints(Environment& environment, ArenaRequester& requester)
-      : environment_(environment), requester_(requester) {}
+  using StorePointer = std::shared_ptr<const pb::ProgramStore>;
+  using StoreCallback = std::function<void(const StorePointer&)>;
+
+  ProgramEndpoints(Environment& environment, ArenaRequester& requester, ReplayJobs& replays)
+      : environment_(environment), requester_(requester), replays_(replays) {}
 
   Result<void> list_programs(const CallPointer& call);
   Result<void> inspect_program(const CallPointer& call);
@@ -27,19 +25,23 @@ class ProgramEndpoints {
   Result<void> delete_program(const CallPointer& call);
   Result<void> report_input(const CallPointer& call);
 
- private:
-  /// Each change is a log entry, so one subject must not be able to fill the log.
-  static constexpr double kChangesPerSecond = 2;
-  static constexpr double kChangeBurstCount = 60;
-  /// At this size the map is emptied, which gives each subject a new burst.
-  static constexpr size_t kBucketCountMax = 65'536;
+  /// Reads the programs and inputs that the caller may see. Responds with the error, or calls
+  /// `on_loaded`. A teacher's listing is large, so parse it in the background.
+  void load_listing(const CallPointer& call, StoreCallback on_loaded);
 
-  Result<void> submit_change(const CallPointer& call, pb::ProgramChange change);
+ private:
+  void query_programs(const CallPointer& call, pb::ProgramQuery query, StoreCallback on_loaded);
+  void submit_change(const CallPointer& call, pb::ProgramChange change);
+  /// Only a world knows which rounds have run, and so which inputs may expire. Responds with
+  /// `refusal` if there are none.
+  void resubmit_with_round_count(const CallPointer& call, pb::ProgramChange change,
+                                 const Error& refusal);
 
   Environment& environment_;
   ArenaRequester& requester_;
-  /// By the hash of the subject.
-  std::map<uint64_t, TokenBucket> buckets_;
+  ReplayJobs& replays_;
+  UsageLimiter listing_limiter_{
+      {.resource_name = "listings of a class's programs", .capacity = 128, .teacher_max = 16}};
 };
 
 }  // namespace tickarena

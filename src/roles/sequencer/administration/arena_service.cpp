@@ -6,7 +6,6 @@
 #include "base/assert.hpp"
 #include "base/limits.hpp"
 #include "history/records/access_records.hpp"
-#include "history/records/program_records.hpp"
 #include "log/consensus/configuration.hpp"
 #include "roles/sequencer/administration/home_scan.hpp"
 #include "roles/sequencer/state/lost_blobs.hpp"
@@ -318,6 +317,9 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
     TICKARENA_RETURN_IF_ERROR(
         check_can_wake(context_.state, context_.blobs, get_arena_id(request)));
   }
+  if (request.change_access().change().has_program_change()) {
+    TICKARENA_RETURN_IF_ERROR(program_service_.admit_change(request.change_access()));
+  }
   pb::SequencerEntry entry;
   context_.set_entry_header(entry);
   TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
@@ -451,11 +453,7 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
   } else if (request.has_participant_names()) {
     responder.send(list_participant_names(*arena, request.participant_names()));
   } else if (request.has_program_query()) {
-    responder.send(read_programs(*arena, request.program_query()).map([](pb::ProgramStore store) {
-      pb::ArenaResponse response;
-      *response.mutable_programs() = std::move(store);
-      return response;
-    }));
+    program_service_.answer_query(request.program_query(), responder);
   } else if (request.has_offline_students()) {
     roster_service_.request_offline_students(request.offline_students(), responder);
   } else if (request.has_links_arena_id()) {

@@ -6,6 +6,7 @@
 #include "proto/arena.pb.h"
 #include "roles/sequencer/administration/arena_archiver.hpp"
 #include "roles/sequencer/administration/index_builder.hpp"
+#include "roles/sequencer/administration/program_service.hpp"
 #include "roles/sequencer/administration/roster_service.hpp"
 #include "roles/sequencer/administration/save_age_tracker.hpp"
 #include "roles/sequencer/leadership/leader_context.hpp"
@@ -66,6 +67,7 @@ class ArenaService {
   const SaveAgeTracker& save_ages_;
   const IndexBuilder& index_builder_;
   RosterService roster_service_{context_, live_arenas_};
+  ProgramService program_service_{context_};
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
   Lifetime lifetime_;

@@ -116,6 +116,7 @@ void ArenaTable::erase_arena(pb::ArenaRecord& arena) {
   prepare_tail_removal(arena);
   created_arenas_.erase(get_creation_key(arena.properties()));
   participant_indexes_.erase(ArenaId{arena.arena_id()});
+  program_evictors_.erase(ArenaId{arena.arena_id()});
   record_index_.erase(ArenaId{arena.arena_id()});
   arenas_.erase(ArenaId{arena.arena_id()});
 }
@@ -189,6 +190,7 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
   record_index_.clear();
   created_arenas_.clear();
   participant_indexes_.clear();
+  program_evictors_.clear();
   for (pb::ArenaRecord& arena : *parsed.mutable_arenas()) {
     insert_arena(std::move(arena));
   }

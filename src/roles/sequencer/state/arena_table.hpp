@@ -11,6 +11,7 @@
 #include "base/release.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/participant_index.hpp"
+#include "history/records/program_eviction.hpp"
 #include "roles/sequencer/state/arena_catalog.hpp"
 #include "roles/sequencer/state/arena_id_allocator.hpp"
 #include "roles/sequencer/state/deleted_restores.hpp"
@@ -64,6 +65,9 @@ class ArenaTable {
   [[nodiscard]] DeletedRestores& get_deleted_restores() { return deleted_restores_; }
   [[nodiscard]] ParticipantIndex& get_participant_index(ArenaId arena_id) {
     return participant_indexes_[arena_id];
+  }
+  [[nodiscard]] ProgramEvictor& get_program_evictor(ArenaId arena_id) {
+    return program_evictors_[arena_id];
   }
   /// The only way to a mutable record. Returns null if the arena does not exist or is archived.
   pb::ArenaRecord* find_arena_to_change(ArenaId arena_id);
@@ -139,8 +143,9 @@ class ArenaTable {
   ArenaCatalog catalog_;
   /// Of the arenas that are not archived.
   std::map<CreationKey, ArenaId> created_arenas_;
-  /// A cache, for arenas in `arenas_`.
+  /// Caches, for arenas in `arenas_`.
   mutable std::map<ArenaId, ParticipantIndex> participant_indexes_;
+  std::map<ArenaId, ProgramEvictor> program_evictors_;
   std::optional<SnapshotWriter> snapshot_writer_;
 };
 

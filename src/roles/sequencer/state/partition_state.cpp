@@ -9,6 +9,7 @@
 #include "history/records/engine_records.hpp"
 #include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
+#include "history/records/program_records.hpp"
 #include "history/records/session_records.hpp"
 #include "history/records/stored_blobs.hpp"
 #include "history/records/suspension_reason.hpp"
@@ -199,6 +200,15 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
 
 Result<pb::AccessChangeResult> PartitionState::apply_access_change(
     pb::ArenaRecord& arena, const pb::ControlRecord& record) {
+  if (record.access_change().has_program_change()) {
+    return change_programs(arena, table_.get_program_evictor({arena.arena_id()}),
+                           record.access_change(), table_.get_entry_version())
+        .map([](pb::ProgramStore programs) {
+          pb::AccessChangeResult result;
+          *result.mutable_programs() = std::move(programs);
+          return result;
+        });
+  }
   if (record.ticket_id() != 0) {
     // change_access() itself ignores a further copy.
     TICKARENA_RETURN_IF_ERROR(table_.get_directory().find_ticket(record.ticket_id()));

@@ -1,0 +1,76 @@
+#include <gmock/gmock.h>
+
+#include "arena_fixture.hpp"
+#include "history/records/program_store.hpp"
+
+namespace tickarena {
+namespace {
+
+class Programs : public Arenas {
+ protected:
+  pb::ArenaRequest make_change(const std::string& subject) {
+    pb::ArenaRequest request;
+    request.set_partition_id(kPartitionId.value);
+    request.mutable_change_access()->set_arena_id(arena_id.value);
+    pb::AccessChange& change = *request.mutable_change_access()->mutable_change();
+    change.set_base_revision(0);
+    change.mutable_program_change()->set_subject(subject);
+    change.mutable_program_change()->mutable_round_input()->set_round(1);
+    return request;
+  }
+
+  /// Lets `count` students join, save a program of 16,000 bytes and leave.
+  void add_programs(int count) {
+    for (int index = 0; index < count; ++index) {
+      const std::string subject = std::to_string(index);
+      get_gateway().close_session(open_session({.subject = subject}));
+      pb::ArenaRequest request = make_change(subject);
+      pb::AccessChange& change = *request.mutable_change_access()->mutable_change();
+      pb::Program& program = *change.mutable_program_change()->mutable_saved_program();
+      program.add_versions()->set_frame(std::string(16'000, 'x'));
+      ASSERT_EQ(call_leader(request).error_message(), "");
+    }
+  }
+};
+
+TEST_F(Programs, RateOfChangesHoldsAcrossGateways) {
+  start_cluster();
+  open_session({});
+  const NodeId leader_id = wait_for_leader();
+  std::vector<std::pair<NodeId, uint64_t>> requests;
+  for (int index = 0; index < 100; ++index) {
+    const NodeId gateway_id = index % 2 == 0 ? kGatewayId : kOtherGatewayId;
+    requests.emplace_back(gateway_id,
+                          get_gateway(gateway_id).send_request(leader_id, make_change("ada")));
+  }
+  simulation.run_for(1s);
+  std::map<uint32_t, int> counts;
+  for (const auto& [gateway_id, request_id] : requests) {
+    ++counts[get_gateway(gateway_id).responses.at(request_id).error_code()];
+  }
+  EXPECT_EQ(counts[0], 60);
+  EXPECT_EQ(counts[static_cast<uint32_t>(ErrorCode::kRateLimited)], 40);
+}
+
+TEST_F(Programs, ListingsOfAClassRunOneAtATimeInTheBackground) {
+  start_cluster();
+  add_programs(3);
+  const NodeId leader_id = wait_for_leader();
+  get_machine(leader_id).set_background_task_delay(200ms);
+  pb::ArenaRequest request;
+  request.set_partition_id(kPartitionId.value);
+  request.mutable_program_query()->set_arena_id(arena_id.value);
+  request.mutable_program_query()->set_is_teacher(true);
+  const uint64_t first_id = get_gateway().send_request(leader_id, request);
+  const uint64_t second_id = get_gateway().send_request(leader_id, request);
+  simulation.run_for(300ms);
+  EXPECT_TRUE(get_gateway().responses.contains(first_id));
+  EXPECT_FALSE(get_gateway().responses.contains(second_id));
+  simulation.run_for(200ms);
+  const pb::ProgramStore& listing = get_gateway().responses.at(second_id).programs();
+  ASSERT_EQ(listing.participants_size(), 3);
+  EXPECT_EQ(parse_participant_programs(listing.participants(2)).programs(0).program_id(), 3);
+}
+
+}  // namespace
+}  // namespace tickarena
