@@ -55,8 +55,23 @@ The sandbox has no `SharedArrayBuffer`, so a program cannot block.
 | Make every function a coroutine | Not built: `__init__`, `sorted(key=...)` and comprehensions would break |
 | Make only the functions that reach a wait coroutines | Chosen |
 
-`python_source.ts` finds them by name, as a fixed point, on Lezer's syntax tree, and inserts text without adding lines. Sensor reads do not wait, so they work
-in a comprehension; a `while` loop that reads them gets the wait instead. A wait in a place that cannot have one is a syntax error with its line.
-So is a waiting function that is passed to a built-in such as `map()`.
+`python_waits.ts` finds them by name, as a fixed point, on Lezer's syntax tree. In 0.4.0 a wrong guess left a coroutine that nobody ran, so the action was skipped.
+
+| To make a wrong guess safe | Result |
+|---|---|
+| Check the result of every call for a coroutine | Not built. It misses the calls that built-in functions make, and generators have the same type |
+| Wrap each coroutine function in an ordinary one, which returns the coroutine only to an awaiting call, and otherwise runs it at once | Chosen. A wait without an awaiting caller raises, so guessing too many functions is harmless too |
+| `await` in a lambda, which MicroPython compiles | Failed: the lambda's value is lost. A lambda may wait if its body is one call |
+
+So every call of a variable is awaited, and every loop polls. A sensor read waits for a step as in the SDK if it can, and otherwise leaves that to the next loop.
+The error of a wait is raised again at each loop, action and the end, because `except:` may have caught it.
+
+MicroPython also forgets the order of a dictionary's keys, and of equal items in a sort, which reorders a program's moves.
+
+| Option | Result |
+|---|---|
+| A subclass of `dict` with a list of keys | Failed: `json.dumps()` wrote single quotes, and `copy.deepcopy()` and `%` refused it |
+| `OrderedDict` everywhere | It searches its keys one by one: 10,000 insertions took 0.6 s and 100,000 took 45 s, against 0.14 s |
+| `OrderedDict` unless a name's uses cannot show the order | Chosen. `print()` then shows `OrderedDict({...})` |
 
 Downloads on demand, in the gzip copies that the gateway now sends: Python 254 kB (interpreter 192, runtime 62); blocks 197 kB.

@@ -3,13 +3,13 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as runMicrotasks } from "node:timers/promises";
 import { TickarenaError } from "tickarena";
-import { bundleWebModules } from "./web_modules.js";
+import { bundleWebModules, loadBundle } from "./web_modules.js";
 
 const SEED_COUNT = 300;
 const STEP_COUNT = 250;
 const LANGUAGE = "python";
 const TOKEN = `a.${Buffer.from('{"role":"student","sub":"guest-1"}').toString("base64url")}.a`;
-const createModules = await bundleWebModules(["code/drafts", "code/program_sync"]);
+const bundle = await bundleWebModules(["code/drafts", "code/program_sync"]);
 
 /** The rules of src/history/records/program_records.cpp, for one participant. */
 class ProgramStore {
@@ -74,7 +74,7 @@ class Scenario {
       const items = new Map();
       const localStorage = { getItem: (key) => items.get(key), setItem: items.set.bind(items) };
       // `changeCount` counts the changes of the store that are not this device's.
-      return { ...createModules({ localStorage }), history: [], changeCount: 0 };
+      return { ...loadBundle(bundle, { localStorage }), history: [], changeCount: 0 };
     });
     this.tabs = this.devices.flatMap((device) => [this.openTab(device), this.openTab(device)]);
   }

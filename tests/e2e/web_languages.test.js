@@ -65,6 +65,14 @@ print(sorted([robot.measure_distance(a) > 1 for a in (0, 90)], key=lambda v: v),
     "True 0.5\nTrue True True\n[True, True]!\nFinished.",
   );
 
+  const clockSource = `from time import sleep as pause, time
+robot.set_wheel_speeds(1, 1)
+start, end_time = robot.get_y(), time() + 1
+while time() < end_time: pass
+pause(1)
+print(robot.get_y() - start > 0.9)`;
+  assert.equal(await runProgram(page, clockSource), "True\nFinished.");
+
   for (const [faultySource, expected] of [
     ["def f():\n    robot.wait_seconds(0)\n    1 / 0\nf()", /^Line 3: ZeroDivisionError/],
     ["input('Name?')", /^Line 1: OSError: .*no keyboard input/],

@@ -1,11 +1,10 @@
-import { build } from "vite";
+// Runs modules of the web app without a browser.
+import * as sdk from "tickarena";
 import { getRepositoryPath } from "./cluster.js";
 
-/**
- * Bundles the modules of web/src at `paths`, for tests without a browser. Returns a function that
- * creates an instance of their exports, with its own `window`.
- */
+/** Returns the modules of web/src at `paths` as one script, for loadBundle(). */
 export async function bundleWebModules(paths) {
+  const { build } = await import("vite");
   const entry = getRepositoryPath("web/src/test_entry.js");
   const entryPlugin = {
     name: "test-entry",
@@ -21,14 +20,16 @@ export async function bundleWebModules(paths) {
       write: false,
       minify: false,
       lib: { entry, formats: ["cjs"] },
-      rollupOptions: { external: ["tickarena"] },
+      rollupOptions: { external: ["tickarena", /^@micropython/] },
     },
   });
-  const sdk = await import("tickarena");
-  const runBundle = new Function("exports", "require", "window", output[0].code);
-  return (window) => {
-    const exports = {};
-    runBundle(exports, () => sdk, window);
-    return exports;
-  };
+  return output[0].code;
+}
+
+/** Returns a new instance of the exports, whose `window` and `self` are `scope`. */
+export function loadBundle(bundle, scope, packages = {}) {
+  const exports = {};
+  const runBundle = new Function("exports", "require", "window", "self", bundle);
+  runBundle(exports, (name) => packages[name] ?? sdk, scope, scope);
+  return exports;
 }

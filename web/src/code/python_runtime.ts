@@ -2,16 +2,25 @@
 import { loadMicroPython } from "@micropython/micropython-webassembly-pyscript/micropython.mjs";
 import type { Robot } from "tickarena";
 import type { RobotSensors } from "../../../sdk/typescript/src/robot";
-import prelude from "./python_prelude.py?raw";
-import { insertAwaits } from "./python_source";
+import { keepOrder, ORDERING_IMPORTS } from "./python_ordering";
+import { PythonSource } from "./python_syntax";
+import { describeWaitError, insertAwaits, WAIT_IMPORTS } from "./python_waits";
 import { convertToPython, ROBOT_ACTIONS, ROBOT_SENSORS } from "./robot_methods";
 
 export type RunPython = typeof runPython;
 
 const [ACTIONS, SENSORS] = [ROBOT_ACTIONS, ROBOT_SENSORS].map(convertToPython);
-/** MicroPython's own sleep() would block the worker, so that the wheels stop. */
-const TIME_MODULE =
-  "from utime import *\nfrom tickarena import robot\nsleep = robot.wait_seconds\n";
+const SLEEP_NAMES = ["sleep", "sleep_ms", "sleep_us"];
+const MODULES = import.meta.glob<string>("./python/*.py", {
+  query: "?raw",
+  import: "default",
+  eager: true,
+});
+const PRELUDE = `__import__("time")
+__import__("functools").partial = __import__("_waits").make_partial
+from tickarena import input, robot
+${WAIT_IMPORTS}
+${ORDERING_IMPORTS}`;
 
 function callMethod(target: object, name: string, argumentText: string): unknown {
   const method = name.replace(/_(.)/g, (_match, letter: string) => letter.toUpperCase());
@@ -22,15 +31,15 @@ function callMethod(target: object, name: string, argumentText: string): unknown
 const encodeValue = (value: unknown) => JSON.stringify({ value });
 const encodeError = (error: unknown) => JSON.stringify({ error: (error as Error).message });
 
-/** Turns a traceback into its last line, and the program's innermost line number. */
-function convertError(error: Error): Error {
+/** Turns a traceback into its last line and its innermost line, which `lineNumbers` may translate. */
+function convertError(error: Error, lineNumbers?: number[]): Error {
   const lineNumber = [...error.message.matchAll(/File "<stdin>", line (\d+)/g)].at(-1)?.[1];
   const [, name, message] = /^(\w+):? ?(.*)/ms.exec(
     error.message.replace(/^(Traceback| {2}File ).*\n/gm, "").trim(),
   ) ?? ["", "Error", error.message];
   return Object.assign(new Error(message), {
     name,
-    loc: { line: Number(lineNumber) || undefined },
+    loc: { line: lineNumbers?.[Number(lineNumber) - 1] ?? (Number(lineNumber) || undefined) },
   });
 }
 
@@ -41,7 +50,6 @@ async function runPython(
   sensors: RobotSensors,
 ): Promise<void> {
   const [actionNames, sensorNames] = [Object.keys(ACTIONS), Object.keys(SENSORS)];
-  const program = insertAwaits(source, [...actionNames, "sleep"], sensorNames);
   // The loader takes only a URL, and the sandbox has no network.
   const fetch = self.fetch.bind(self);
   const headers = { "Content-Type": "application/wasm" };
@@ -56,7 +64,14 @@ async function runPython(
     actionNames: actionNames.join(" "),
     sensorNames: sensorNames.join(" "),
     parameters: { ...ACTIONS, ...SENSORS },
-    runAction: (name: string, values: string) =>
+    source,
+    describeWaitError,
+    async countReads(count: number) {
+      for (let index = 0; index < count; index++) {
+        await robot.isPlaying();
+      }
+    },
+    callRobot: (name: string, values: string) =>
       (async () => await callMethod(robot, name, values))().then(encodeValue, encodeError),
     readSensor(name: string, values: string) {
       try {
@@ -66,16 +81,27 @@ async function runPython(
       }
     },
   });
-  python.FS.writeFile("tickarena.py", prelude);
-  python.FS.writeFile("time.py", TIME_MODULE);
-  python.runPython("from tickarena import input, robot, _poll, _wait");
-  try {
-    await python.runPythonAsync(program);
-  } catch (error) {
-    const failure = convertError(error as Error);
-    if (failure.name !== "SystemExit") {
-      throw failure;
+  for (const [path, text] of Object.entries(MODULES)) {
+    python.FS.writeFile(path.replace("./python/", ""), text);
+  }
+  const runSource = async (text: string, lineNumbers?: number[]) => {
+    try {
+      await python.runPythonAsync(text);
+    } catch (error) {
+      const failure = convertError(error as Error, lineNumbers);
+      if (failure.name !== "SystemExit") {
+        throw failure;
+      }
     }
+  };
+  await runSource(`${PRELUDE}\n__import__("_waits").check_syntax()`);
+  const program = new PythonSource(source);
+  insertAwaits(program, actionNames, [...actionNames, ...sensorNames, ...SLEEP_NAMES]);
+  keepOrder(program);
+  const { text, lineNumbers } = program.applyEdits();
+  try {
+    await runSource(text, lineNumbers);
+    await runSource('__import__("_waits").check_waits()', lineNumbers);
   } finally {
     // Ends a last line that print() has left open.
     if (python._module._stdoutBuffer.length > 0) {
