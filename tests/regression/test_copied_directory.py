@@ -1,25 +1,120 @@
 """`tickarena up` on a copy of a directory stays apart from the original."""
 
+import json
 import shutil
 import subprocess
 import tomllib
+import urllib.error
+import urllib.request
+from pathlib import Path
+from typing import Any
 
 from deployment import EXECUTABLE, TIMEOUT_S, DeploymentTest, wait_until
 
 
+def get_address(directory: Path, node_name: str = "gateway-1") -> str:
+    config = tomllib.loads((directory / node_name / "node.toml").read_text())
+    return config["client"]["listen_address"]
+
+
+def join_arena(directory: Path, token: str) -> Any:
+    url = f"http://{get_address(directory)}/v1/join"
+    request = urllib.request.Request(url, b"{}", {"Authorization": f"Bearer {token}"})
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        return json.load(opener.open(request, timeout=TIMEOUT_S))
+    except urllib.error.HTTPError as error:
+        return json.load(error)
+
+
+def stop_process(process: subprocess.Popen) -> None:
+    process.terminate()
+    process.wait(TIMEOUT_S)
+
+
 class CopiedDirectoryTest(DeploymentTest):
-    def start_local_cluster(self, directory):
-        command = [EXECUTABLE, "up", "--data-directory", directory, "--port", "0"]
+    def start_local_cluster(self, directory, *options, port="0"):
+        command = [EXECUTABLE, "up", "--data-directory", directory, "--port", port, *options]
         process = self.start_process(directory.name, command)
-        path = directory / "gateway-1/node.toml"
-        wait_until(
-            "the configuration", lambda: path.exists() and str(directory) in path.read_text()
-        )
-        wait_until(
-            "a ready cluster",
-            lambda: self.run_command("status", "--data-directory", directory).returncode == 0,
-        )
+        self.addCleanup(stop_process, process)
+        wait_until("a ready cluster", lambda: "Ctrl-C" in self.read_log(directory.name))
+        (self.directory / f"{directory.name}.log").unlink()
         return process
+
+    def run_in_directory(self, directory: Path, *arguments: Any) -> Any:
+        result = self.run_command(*arguments, "--json", "--data-directory", directory)
+        return json.loads(result.stdout or result.stderr)
+
+    def create_original(self) -> Path:
+        """Returns the directory of a stopped cluster that has the arena `self.arena_id`."""
+        original = self.directory / "original"
+        process = self.start_local_cluster(original)
+        self.arena_id = self.run_in_directory(original, "arena", "create", "Period 3")["id"]
+        stop_process(process)
+        return original
+
+    def sign_token(self, directory: Path) -> str:
+        options = "--role", "student", "--subject", "ada", "--arena", self.arena_id
+        return self.run_in_directory(directory, "token", *options)["token"]
+
+    def test_command_reaches_no_other_instance_at_its_address(self) -> None:
+        original, copy = self.create_original(), self.directory / "copy"
+        port = get_address(original).rpartition(":")[2]
+        shutil.copytree(original, copy)
+        deletion = "arena", "delete", self.arena_id
+
+        process = self.start_local_cluster(original, port=port)
+        self.assertIn("was copied", self.run_in_directory(copy, *deletion)["error"]["message"])
+        for arguments in (
+            (*deletion, "--config", copy / "gateway-1/node.toml"),
+            ("key", "list", "--data-directory", copy),
+            ("log", "status", "--config", copy / "sequencer-1/node.toml"),
+        ):
+            self.assertIn("was copied", self.run_command(*arguments).stderr)
+        stop_process(process)
+
+        for running, stopped in (copy, original), (original, copy):
+            process = self.start_local_cluster(running, port=port)
+            error = self.run_in_directory(stopped, *deletion)["error"]
+            self.assertEqual(error["code"], "unauthenticated")
+            arena = self.run_in_directory(running, "arena", "show", self.arena_id)
+            self.assertEqual(arena["id"], self.arena_id)
+            stop_process(process)
+
+    def test_client_of_a_copy_gets_no_address_or_token_for_the_original(self) -> None:
+        original, copy = self.create_original(), self.directory / "copy"
+        shutil.copytree(original, copy)
+        self.start_local_cluster(original)
+        self.start_local_cluster(copy, "--routers", "1", "--gateways", "1")
+        join = join_arena(copy, self.sign_token(original))
+        self.assertEqual(join["router_urls"], [f"ws://{get_address(copy, 'router-1')}/v1/view"])
+        self.assertEqual(join["gateway_urls"], [f"ws://{get_address(copy)}/v1/commands"])
+        for token in join["token"], self.sign_token(copy):
+            self.assertIn("token", join_arena(copy, token))
+            self.assertEqual(join_arena(original, token)["error"]["code"], "unauthenticated")
+
+    def test_tokens_of_a_copy_outlast_a_move_and_a_restore(self) -> None:
+        copy, moved, restored = (self.directory / name for name in ("copy", "moved", "restored"))
+        original = self.create_original()
+        shutil.copytree(original, copy)
+        stop_process(self.start_local_cluster(copy))
+        tokens = self.sign_token(original), self.sign_token(copy)
+        keys = (copy / "token.key").read_text()
+        copy.rename(moved)
+        process = self.start_local_cluster(moved)
+        self.assertEqual((moved / "token.key").read_text(), keys)
+        for token in tokens:
+            self.assertIn("token", join_arena(moved, token))
+        self.run_in_directory(moved, "backup", self.directory / "backup")
+        stop_process(process)
+
+        restored.mkdir()
+        for name in "cluster_id", "token.key":
+            shutil.copy(moved / name, restored)
+        self.start_local_cluster(restored)
+        self.run_in_directory(restored, "restore", self.directory / "backup", "--merge")
+        for token in tokens:
+            self.assertIn("token", join_arena(restored, token))
 
     def test_original_refuses_the_links_of_a_copy(self):
         original, copy = self.directory / "original", self.directory / "copy"

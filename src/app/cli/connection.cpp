@@ -3,7 +3,6 @@
 #include <cstdlib>
 
 #include "app/local_cluster/cluster_directory.hpp"
-#include "base/config_file.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -44,12 +43,12 @@ void apply_environment(ConnectionOptions& options) {
 
 Result<NodeConfig> load_selected_config(const ConnectionOptions& options) {
   if (!options.config_file.empty()) {
-    return load_node_config(options.config_file);
+    return load_own_config(options.config_file);
   }
   const std::string directory =
       options.data_directory.empty() ? kDefaultDataDirectory : options.data_directory;
   auto config = load_gateway_config(directory);
-  if (!config) {
+  if (!config && config.error().code != ErrorCode::kConflict) {
     return make_error(config.error().code,
                       "no cluster in data directory {} ({}); run `tickarena up`, or pass "
                       "--data-directory, --config, or --url with --token",

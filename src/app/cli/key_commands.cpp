@@ -7,7 +7,6 @@
 #include "app/cli/key_client.hpp"
 #include "app/cli/table.hpp"
 #include "app/local_cluster/cluster_directory.hpp"
-#include "base/config_file.hpp"
 #include "base/text_file.hpp"
 #include "cluster/auth/token_keys.hpp"
 #include "cluster/key_inventory.hpp"
@@ -17,7 +16,7 @@ namespace {
 
 Result<KeyClient> open_client(const KeyOptions& options) {
   if (!options.config_file.empty()) {
-    return load_node_config(options.config_file).and_then(KeyClient::open);
+    return load_own_config(options.config_file).and_then(KeyClient::open);
   }
   auto config = load_local_config(options.data_directory, NodeRole::kSequencer);
   if (!config) {

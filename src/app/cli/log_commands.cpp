@@ -4,14 +4,14 @@
 
 #include "app/cli/operator_link.hpp"
 #include "app/cli/table.hpp"
+#include "app/local_cluster/cluster_directory.hpp"
 #include "app/node/operator_service.hpp"
-#include "base/config_file.hpp"
 
 namespace tickarena::cli {
 namespace {
 
 Result<std::unique_ptr<OperatorLink>> open_sequencer_link(const std::string& config_file) {
-  auto config = load_node_config(config_file);
+  auto config = load_own_config(config_file);
   TICKARENA_RETURN_IF_ERROR(config);
   if (config->role != NodeRole::kSequencer) {
     return make_error(ErrorCode::kInvalidArgument, "{} has node.role = \"{}\", not a sequencer",

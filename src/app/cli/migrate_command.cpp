@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "app/cli/table.hpp"
+#include "app/local_cluster/cluster_directory.hpp"
 #include "app/migration/directory_migration.hpp"
 #include "app/migration/host_migration.hpp"
 #include "base/text_file.hpp"
@@ -124,7 +125,7 @@ Result<std::vector<std::string>> apply_plan(HostMigration& migration, const Migr
 Result<void> run_migrate(const MigrateOptions& options, bool prints_json) {
   HostMigration migration;
   for (const std::string& path : options.config_files) {
-    TICKARENA_RETURN_IF_ERROR(load_node_config(path).and_then(
+    TICKARENA_RETURN_IF_ERROR(load_own_config(path).and_then(
         [&](const NodeConfig& config) { return migration.add_directory(config); }));
   }
   if (options.inventory_directory) {

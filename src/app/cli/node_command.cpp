@@ -186,7 +186,7 @@ std::unique_ptr<RuntimeMemory> open_marker_file(const NodeConfig& config) {
 }  // namespace
 
 Result<void> run_node(const std::string& config_file, const Release& release) {
-  const auto config = load_node_config(config_file);
+  const auto config = load_own_config(config_file);
   TICKARENA_RETURN_IF_ERROR(config);
   block_signal(SIGHUP);
   block_signal(SIGTERM);
@@ -263,7 +263,7 @@ Result<void> run_node(const std::string& config_file, const Release& release) {
 }
 
 Result<void> check_node_config(const std::string& config_file) {
-  const auto config = load_node_config(config_file);
+  const auto config = load_own_config(config_file);
   TICKARENA_RETURN_IF_ERROR(config);
   TICKARENA_RETURN_IF_ERROR(load_resources(*config));
   TICKARENA_RETURN_IF_ERROR(Runtime::create({.tls = make_runtime_options(*config).tls}));

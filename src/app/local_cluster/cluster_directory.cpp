@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -13,6 +14,7 @@
 #include "base/hash.hpp"
 #include "base/node_identity.hpp"
 #include "base/text_file.hpp"
+#include "cluster/auth/token_keys.hpp"
 #include "runtime/certificate.hpp"
 #include "runtime/process_usage.hpp"
 
@@ -72,6 +74,11 @@ Result<std::string> load_or_create_file(const fs::path& path, const std::string&
   return read_text_file(path, kKeyBytesMax);
 }
 
+/// Returns the directory in which `up` has written `config`.
+fs::path get_cluster_root(const NodeConfig& config) {
+  return fs::path(config.data_directory).parent_path().parent_path();
+}
+
 /// Divides the CPUs among the processes of a role, which would otherwise each use all of them.
 uint32_t choose_thread_count(const LocalClusterOptions& options, NodeRole role) {
   const auto affinity = options.cpu_affinity.find(role);
@@ -102,10 +109,12 @@ class DirectoryBuilder {
     std::ranges::sort(directory_.nodes, {},
                       [](const LocalNode& node) { return node.config.node_id; });
     TICKARENA_RETURN_IF_ERROR(write_keys());
+    TICKARENA_RETURN_IF_ERROR(separate_from_original());
     if (options_.uses_peer_tls) {
       TICKARENA_RETURN_IF_ERROR(write_node_certificates());
     }
     TICKARENA_RETURN_IF_ERROR(write_configs());
+    TICKARENA_RETURN_IF_ERROR(write_private_file(root_ / "inode", inode_));
     return std::move(directory_);
   }
 
@@ -204,17 +213,47 @@ class DirectoryBuilder {
     return write_private_file(root_ / "ca.crt", authority->certificate_pem);
   }
 
-  /// A copied directory has stored the addresses of its original's nodes, which may be running.
-  [[nodiscard]] std::string choose_instance_id() const {
-    const Result<NodeConfig> previous = load_gateway_config(root_);
-    if (!previous) {
-      return {};
+  /// A copy has the keys and the stored addresses of its original, which may be running. So it gets
+  /// an instance id, which links include, and signs with a key that the original lacks.
+  Result<void> separate_from_original() {
+    struct stat status{};
+    if (stat(root_.c_str(), &status) != 0) {
+      return make_system_error("inspect", root_);
     }
-    std::error_code error;
-    return fs::equivalent(fs::path(previous->data_directory).parent_path().parent_path(), root_,
-                          error)
-               ? previous->cluster.instance_id
-               : generate_token_key().substr(0, 16);
+    inode_ = std::to_string(status.st_ino);
+    if (const Result<NodeConfig> previous =
+            load_node_config(root_ / get_node_name(NodeRole::kGateway, 1) / "node.toml")) {
+      std::error_code error;
+      const fs::path previous_root = get_cluster_root(*previous);
+      const bool has_new_path = !fs::equivalent(previous_root, root_, error);
+      const Result<std::string> previous_inode = read_text_file(root_ / "inode", kKeyBytesMax);
+      // A move has no original, so it uses none of the few keys that a cluster can have.
+      const bool is_moved =
+          !fs::exists(previous_root, error) && previous_inode.value_or(inode_) == inode_;
+      // Release 0.4.0 gave a copy an instance id, but no key.
+      const bool is_old_copy = !previous_inode && !previous->cluster.instance_id.empty();
+      if ((has_new_path && !is_moved) || is_old_copy) {
+        TICKARENA_RETURN_IF_ERROR(add_signing_key());
+      }
+      instance_id_ =
+          has_new_path ? generate_token_key().substr(0, 16) : previous->cluster.instance_id;
+    }
+    return {};
+  }
+
+  /// The earlier keys stay, and so do their tokens.
+  Result<void> add_signing_key() {
+    const fs::path path = root_ / "token.key";
+    const Result<std::string> previous_keys = read_text_file(path, kKeyBytesMax);
+    TICKARENA_RETURN_IF_ERROR(previous_keys);
+    const std::string keys = generate_token_key() + "\n" + *previous_keys;
+    if (const auto parsed = parse_token_keys(keys, {}); !parsed) {
+      return make_error(parsed.error().code,
+                        "{} is a copy, and needs a further key in {}: {}; remove the line of a key "
+                        "whose links the copy does not need",
+                        root_.string(), path.string(), parsed.error().message);
+    }
+    return write_private_file(path, keys);
   }
 
   Result<void> write_configs() {
@@ -224,7 +263,7 @@ class DirectoryBuilder {
     const ClusterConfig cluster{.id = *cluster_id,
                                 .partition_count_min = options_.partition_count_min,
                                 .ca_file = options_.uses_peer_tls ? root_ / "ca.crt" : "",
-                                .instance_id = choose_instance_id()};
+                                .instance_id = instance_id_};
     for (LocalNode& node : directory_.nodes) {
       node.config.cluster = cluster;
       if (options_.customize_config) {
@@ -248,6 +287,9 @@ class DirectoryBuilder {
   fs::path root_;
   ClusterDirectory directory_;
   std::vector<std::string> client_hosts_;
+  std::string instance_id_;
+  /// The number of `root_`, which a rename keeps.
+  std::string inode_;
 };
 
 }  // namespace
@@ -265,8 +307,25 @@ Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& op
   return DirectoryBuilder(options, root).build();
 }
 
+Result<NodeConfig> load_own_config(const fs::path& config_file) {
+  Result<NodeConfig> config = load_node_config(config_file);
+  TICKARENA_RETURN_IF_ERROR(config);
+  std::error_code error;
+  const fs::path node_directory = fs::canonical(config_file, error).parent_path();
+  const fs::path root = node_directory.parent_path();
+  const fs::path previous_root = get_cluster_root(*config);
+  if (config->data_directory == previous_root / node_directory.filename() / "data" &&
+      fs::exists(root / "cluster_id", error) && !fs::equivalent(previous_root, root, error)) {
+    return make_error(ErrorCode::kConflict,
+                      "{} was copied or moved from {}, and still has that cluster's configuration; "
+                      "start it with `tickarena up`",
+                      root.string(), previous_root.string());
+  }
+  return config;
+}
+
 Result<NodeConfig> load_local_config(const fs::path& data_directory, NodeRole role) {
-  return load_node_config(data_directory / get_node_name(role, 1) / "node.toml");
+  return load_own_config(data_directory / get_node_name(role, 1) / "node.toml");
 }
 
 Result<NodeConfig> load_gateway_config(const fs::path& data_directory) {
@@ -313,7 +372,9 @@ Result<std::string> issue_token(const NodeConfig& config, TokenClaims claims,
 
 Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime,
                                         const std::string& subject) {
-  const auto token = issue_token(config, {.role = Role::kAdmin, .subject = subject}, lifetime);
+  const auto token = issue_token(
+      config, {.role = Role::kAdmin, .subject = subject, .instance_id = config.cluster.instance_id},
+      lifetime);
   TICKARENA_RETURN_IF_ERROR(token);
   return ApiEndpoint{get_client_url(config), *token, config.client.tls_certificate_file};
 }

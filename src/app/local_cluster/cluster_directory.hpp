@@ -16,7 +16,7 @@ namespace tickarena {
 
 /// The data directory of a local cluster, with its ports, held for the life of this object:
 ///
-///     lock, cluster_id, token.key, tls.crt, tls.key, ca.crt
+///     lock, inode, cluster_id, token.key, tls.crt, tls.key, ca.crt
 ///     <role>-<number>/node.toml, node.log, node.crt, node.key, data/
 struct ClusterDirectory {
   FileDescriptor lock;
@@ -28,6 +28,9 @@ struct ClusterDirectory {
 /// so are ports that are still free.
 Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& options);
 
+/// As load_node_config(), but fails with kConflict for a file in a copied or moved directory in
+/// which `up` has not run yet, because that names the addresses and files of the original.
+Result<NodeConfig> load_own_config(const std::filesystem::path& config_file);
 /// Loads the configuration of the first node of `role` of the local cluster in `data_directory`.
 Result<NodeConfig> load_local_config(const std::filesystem::path& data_directory, NodeRole role);
 Result<NodeConfig> load_gateway_config(const std::filesystem::path& data_directory);
@@ -42,7 +45,8 @@ Result<std::string> load_token_key(const NodeConfig& config);
 Result<std::string> issue_token(const NodeConfig& config, TokenClaims claims,
                                 std::chrono::seconds lifetime);
 
-/// Returns the endpoint of the gateway `config`, with an admin token that is valid for `lifetime`.
+/// Returns the endpoint of the gateway `config`, with an admin token that is valid for `lifetime`,
+/// and that neither a copy nor the original of its cluster accepts.
 Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime,
                                         const std::string& subject = kAdminSubject);
 

@@ -15,6 +15,7 @@ pb::NodeDescription describe_node(const NodeConfig& config) {
   description.set_peer_address(config.peer_address);
   description.set_client_url(get_client_url(config));
   description.set_link_url(config.client.link_url);
+  description.set_instance_digest(hash_bytes(config.cluster.get_qualified_id()));
   return description;
 }
 
@@ -81,8 +82,8 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
     simulator_ = std::make_unique<Simulator>(environment_, network_, cluster_, options);
     return {};
   }
-  auto authority =
-      TokenAuthority::create(resources.token_key, config.cluster.id, resources.token_public_keys);
+  auto authority = TokenAuthority::create(resources.token_key, config.cluster.id,
+                                          resources.token_public_keys, config.cluster.instance_id);
   TICKARENA_RETURN_IF_ERROR(authority);
   revocation_observer_ =
       std::make_unique<RevocationObserver>(environment_, network_, cluster_, *authority);

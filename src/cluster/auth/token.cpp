@@ -304,15 +304,18 @@ struct TokenAuthority::State {
   }
 };
 
-TokenAuthority::TokenAuthority(std::string audience)
-    : state_(std::make_shared<State>()), audience_(std::move(audience)) {}
+TokenAuthority::TokenAuthority(std::string audience, std::string instance_id)
+    : state_(std::make_shared<State>()),
+      audience_(std::move(audience)),
+      instance_id_(std::move(instance_id)) {}
 
 Result<TokenAuthority> TokenAuthority::create(std::string_view secret_keys, std::string audience,
-                                              std::string_view public_keys) {
+                                              std::string_view public_keys,
+                                              std::string instance_id) {
   if (audience.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the token audience is empty");
   }
-  TokenAuthority authority(std::move(audience));
+  TokenAuthority authority(std::move(audience), std::move(instance_id));
   TICKARENA_RETURN_IF_ERROR(authority.set_keys(secret_keys, public_keys));
   return authority;
 }
@@ -378,6 +381,9 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
   add_claim(payload, "link_nonce", claims.link_nonce);
   add_claim(payload, "delegators", claims.delegator_hashes);
   add_claim(payload, "unknown_origin", static_cast<uint64_t>(claims.unknown_origin));
+  if (claims.instance_id) {
+    payload["cluster_instance"] = *claims.instance_id;
+  }
   if (claims.arena_id) {
     payload["arena"] = claims.arena_id->value;
     // Also 0, which distinguishes the token from those of detect_unknown_origin().
@@ -414,6 +420,11 @@ Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,
   }
   if (!has_audience(decoded->payload, audience_)) {
     return make_error(ErrorCode::kUnauthenticated, "the token's audience is not this cluster");
+  }
+  if (decoded->payload.value("cluster_instance", Json(instance_id_)) != instance_id_) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "the token is for a cluster with another cluster.instance_id; a copy or the "
+                      "original of that cluster is running at this address");
   }
   Result<TokenClaims> claims = read_claims(*decoded, token, wall_time);
   if (!claims) {

@@ -53,6 +53,9 @@ struct TokenClaims {
   /// Disabling or deleting its key ends this token only if that happens before it expires.
   CreatorToken creator_token;
   UnknownOrigin unknown_origin = UnknownOrigin::kNone;
+  /// If set, only a cluster with this `cluster.instance_id` accepts the token. verify_token()
+  /// leaves it unset, so that the tokens which come from this one outlast a move or a restore.
+  std::optional<std::string> instance_id;
 };
 
 /// Returns kPermissionDenied unless `claims` names `arena_id` or is an admin's.
@@ -67,7 +70,8 @@ class TokenAuthority {
  public:
   /// `audience` is the cluster id. See set_keys() for the others.
   static Result<TokenAuthority> create(std::string_view secret_keys, std::string audience,
-                                       std::string_view public_keys = {});
+                                       std::string_view public_keys = {},
+                                       std::string instance_id = {});
 
   /// `secret_keys` has one key of at least 32 bytes per line: the first enabled one signs.
   /// `public_keys` has the PEM keys of sign-in services. Changes nothing on failure.
@@ -98,10 +102,11 @@ class TokenAuthority {
  private:
   struct State;
 
-  explicit TokenAuthority(std::string audience);
+  TokenAuthority(std::string audience, std::string instance_id);
 
   std::shared_ptr<State> state_;
   std::string audience_;
+  std::string instance_id_;
 };
 
 }  // namespace tickarena

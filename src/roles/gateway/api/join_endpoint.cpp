@@ -96,7 +96,8 @@ std::vector<std::string> JoinEndpoint::select_command_urls(ArenaId arena_id) {
        own.client_url()}};
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
     const pb::NodeDescription& other = node.description();
-    if (other.role() == pb::NODE_ROLE_GATEWAY && other.node_id() != own.node_id()) {
+    if (other.role() == pb::NODE_ROLE_GATEWAY && other.node_id() != own.node_id() &&
+        belongs_to_instance(node, own.instance_digest())) {
       gateways.emplace_back(node.is_alive() && !node.is_draining() ? get_rank(other) : 3,
                             environment_.generate_random(), other.client_url());
     }

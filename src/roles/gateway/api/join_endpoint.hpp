@@ -26,7 +26,8 @@ class JoinEndpoint {
   PeerNetwork& network_;
   ClusterClient& cluster_;
   const TokenAuthority& authority_;
-  RouterSelector router_selector_{environment_.generate_random()};
+  RouterSelector router_selector_{environment_.generate_random(),
+                                  cluster_.get_description().instance_digest()};
 };
 
 }  // namespace tickarena

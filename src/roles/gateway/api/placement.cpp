@@ -52,10 +52,12 @@ RouterHealth get_router_health(const pb::NodeEntry& node) {
 }
 
 std::vector<RankedRouter> rank_routers(const pb::ClusterMap& map,
-                                       const Neighborhoods& neighborhoods, ArenaId arena_id) {
+                                       const Neighborhoods& neighborhoods, ArenaId arena_id,
+                                       uint64_t instance_digest) {
   std::vector<RankedRouter> routers;
   for (const pb::NodeEntry& node : map.nodes()) {
-    if (node.description().role() == pb::NODE_ROLE_ROUTER) {
+    if (node.description().role() == pb::NODE_ROLE_ROUTER &&
+        belongs_to_instance(node, instance_digest)) {
       routers.push_back(
           {get_router_health(node),
            get_affinity_key(neighborhoods, arena_id, NodeId{node.description().node_id()}), &node});
@@ -79,11 +81,17 @@ uint64_t count_viewers(const std::vector<RankedRouter>& routers, ArenaId arena_i
 
 }  // namespace
 
+bool belongs_to_instance(const pb::NodeEntry& node, uint64_t instance_digest) {
+  // A node without a digest is alive only if it has a link, which requires the same instance.
+  const uint64_t node_digest = node.description().instance_digest();
+  return node_digest == instance_digest || (node_digest == 0 && node.is_alive());
+}
+
 std::vector<std::string> RouterSelector::select_routers(const pb::ClusterMap& map,
                                                         const Neighborhoods& neighborhoods,
                                                         ArenaId arena_id, bool is_spectator,
                                                         Instant now) {
-  std::vector<RankedRouter> routers = rank_routers(map, neighborhoods, arena_id);
+  std::vector<RankedRouter> routers = rank_routers(map, neighborhoods, arena_id, instance_digest_);
   if (routers.empty()) {
     return {};
   }

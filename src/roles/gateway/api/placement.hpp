@@ -13,13 +13,17 @@
 
 namespace tickarena {
 
+/// False for a node of the cluster from which the one with `instance_digest` was copied.
+[[nodiscard]] bool belongs_to_instance(const pb::NodeEntry& node, uint64_t instance_digest);
+
 /// Chooses the routers of joining viewers, so that an arena uses few routers and a large audience
 /// spreads. All gateways rank the routers of an arena alike, without coordination.
 class RouterSelector {
  public:
   static constexpr size_t kUrlCountMax = 8;
 
-  explicit RouterSelector(uint64_t seed) : random_(seed) {}
+  explicit RouterSelector(uint64_t seed, uint64_t instance_digest = 0)
+      : random_(seed), instance_digest_(instance_digest) {}
 
   /// Returns the base URLs for one viewer: its router, then fallbacks. Only spectators are spread
   /// beyond the first tier.
@@ -33,6 +37,7 @@ class RouterSelector {
   uint64_t record_join(ArenaId arena_id, Instant now);
 
   Random random_;
+  uint64_t instance_digest_;
   std::map<ArenaId, uint64_t> join_counts_;
   Instant next_decay_time_{};
 };

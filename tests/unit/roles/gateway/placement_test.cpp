@@ -42,6 +42,18 @@ std::map<std::string, int> join_viewers(RouterSelector& selector, const pb::Clus
   return counts;
 }
 
+TEST(RouterSelector, CopyOfAClusterListsNoRouterOfItsOriginal) {
+  pb::ClusterMap map = make_router_map(5);
+  map.mutable_nodes(0)->mutable_description()->set_instance_digest(7);
+  map.mutable_nodes(1)->mutable_description()->set_instance_digest(7);
+  map.mutable_nodes(1)->set_is_alive(false);
+  map.mutable_nodes(2)->mutable_description()->set_instance_digest(8);
+  // The last two have the previous release.
+  map.mutable_nodes(4)->set_is_alive(false);
+  EXPECT_THAT(RouterSelector(1, 7).select_routers(map, {}, kArena, true, {}),
+              testing::UnorderedElementsAre("0", "1", "3"));
+}
+
 TEST(RouterSelector, GatewaysKeepAClassOnTheSameRouter) {
   const pb::ClusterMap map = make_router_map(10);
   RouterSelector first_gateway(1);
