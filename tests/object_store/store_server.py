@@ -16,6 +16,14 @@ from typing import Any
 MINIO = Path(__file__).resolve().parents[2] / "build/minio/bin/minio"
 BUCKET = "history"
 START_TIMEOUT_S = 60
+# The status and body with which each of these faults answers every request.
+PROXY_REPLIES = {
+    "no_bucket": (404, b"<Error><Code>NoSuchBucket</Code></Error>"),
+    "empty_reply": (200, b""),
+    "error_page": (200, b"<html>No backend is available.</html>" * 100),
+    "empty_range": (206, b""),
+    "refused_range": (416, b""),
+}
 
 
 class ProxyHandler(http.server.BaseHTTPRequestHandler):
@@ -35,8 +43,8 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         if fault == "full" and self.command == "PUT":
             self.send_body(507, b"<Error><Code>XMinioStorageFull</Code></Error>")
             return
-        if fault == "no_bucket":
-            self.send_body(404, b"<Error><Code>NoSuchBucket</Code></Error>")
+        if fault in PROXY_REPLIES:
+            self.send_body(*PROXY_REPLIES[fault])
             return
         connection = http.client.HTTPConnection(store.minio_address)
         connection.request(self.command, self.path, body, dict(self.headers))
@@ -71,7 +79,7 @@ class StoreServer(http.server.ThreadingHTTPServer):
         self.access_key_id, self.secret = secrets.token_hex(10), secrets.token_hex(20)
         self.credentials_path = directory / "store.credentials"
         self.credentials_path.write_text(f"{self.access_key_id}:{self.secret}\n")
-        # One of "", "down", "full", "no_bucket" and "wrong_bytes".
+        # One of "", "down", "full", "wrong_bytes" and the keys of PROXY_REPLIES.
         self.fault = ""
         self.latency_s = 0.0
         self.request_count = self.upload_bytes_max = 0

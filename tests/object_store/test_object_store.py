@@ -9,7 +9,7 @@ import unittest.mock
 from backup_fixture import BackupClusterTest
 from fixture import BINARY, wait_until
 from harness.cluster import Cluster
-from store_server import StoreServer
+from store_server import PROXY_REPLIES, StoreServer
 
 
 def list_blob_names(cluster):
@@ -93,9 +93,9 @@ class ObjectStoreTest(BackupClusterTest):
         await self.start_cluster()
         await self.empty_caches()
         self.assertEqual(self.store.request_count, 0)
-        for self.store.fault in "no_bucket", "wrong_bytes", "down":
+        for self.store.fault in *PROXY_REPLIES, "wrong_bytes", "down":
             _, response = await self.request(self.admin, "GET", f"/v1/arenas/{arena_id}")
-            self.assertEqual(response["error"]["code"], "unavailable")
+            self.assertEqual(response["error"]["code"], "unavailable", self.store.fault)
             self.assertIn("object store", response["error"]["message"])
         self.store.fault = ""
         self.assertEqual(await self.check_command("replay", f"{arena_id}:1"), replay)

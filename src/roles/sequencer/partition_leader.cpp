@@ -230,6 +230,17 @@ void PartitionLeader::open_session(NodeId gateway_id, const pb::OpenSession& req
 }
 
 void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& request) {
+  if (const Result<void> result =
+          check_can_wake(context_.state, context_.blobs, {request.arena_id()});
+      !result) {
+    // The client of a deferred request may have left.
+    if (SessionConnection* connection =
+            context_.node.connections.find(gateway_id, request.handle());
+        connection != nullptr && connection->arena_id.value == request.arena_id()) {
+      context_.node.connections.close(*connection, result.error());
+    }
+    return;
+  }
   pb::SessionOpening& opening =
       *context_.add_record({request.arena_id()}).mutable_session_opening();
   opening.set_gateway_node_id(gateway_id.value);

@@ -233,9 +233,6 @@ class Sequencer::Implementation final : private StateMachineProvider,
                               : make_error(ErrorCode::kUnavailable, "arena_id={} has no open epoch",
                                            request.arena_id());
     }
-    Partition& partition = partitions_.at(partition_id);
-    TICKARENA_RETURN_IF_ERROR(
-        check_can_wake(partition.get_state(), partition.get_blobs(), {request.arena_id()}));
     leader->open_session(gateway_id, request);
     return {};
   }

@@ -21,6 +21,7 @@ constexpr size_t kErrorBodyBytesMax = 16 << 10;
 constexpr size_t kErrorCodeBytesMax = 64;
 constexpr size_t kCredentialBytesMax = 1024;
 constexpr size_t kCaFileBytesMax = size_t{4} << 20;
+constexpr long kOkStatus = 200;
 constexpr long kPartialContentStatus = 206;
 constexpr long kNotFoundStatus = 404;
 constexpr long kUnsatisfiableRangeStatus = 416;
@@ -108,11 +109,17 @@ Result<Bytes> S3Client::read_range(const ObjectRange& range) {
   Result<Response> response =
       send_request({"GET", range.key, {}, range.offset, range.size}, kUnsatisfiableRangeStatus);
   TICKARENA_RETURN_IF_ERROR(response);
-  if (response->status == kUnsatisfiableRangeStatus) {
+  if (response->status == kUnsatisfiableRangeStatus &&
+      parse_error_code(response->body) == "InvalidRange") {
     return Bytes();
   }
-  if (response->status != kPartialContentStatus && range.offset != 0) {
-    return make_store_error(ErrorCode::kUnavailable, "GET {} ignored the Range header", range.key);
+  // Wrong bytes count as a loss, so they must not be the empty reply or error page of a proxy.
+  const bool is_whole_object =
+      response->status == kOkStatus && range.offset == 0 && response->body.size() == range.size;
+  if (!is_whole_object && (response->status != kPartialContentStatus || response->body.empty())) {
+    return make_store_error(
+        ErrorCode::kUnavailable, "GET {} of {} bytes at offset={} got status={} with {} bytes",
+        range.key, range.size, range.offset, response->status, response->body.size());
   }
   response->body.resize(std::min<size_t>(response->body.size(), range.size));
   return std::move(response->body);

@@ -27,7 +27,7 @@ ArenaArchiver::ArenaArchiver(LeaderContext& context, const LiveArenas& live_aren
     : context_(context), live_arenas_(live_arenas) {}
 
 bool ArenaArchiver::use_arena(ArenaId arena_id) {
-  if (moving_arena_ids_.contains(arena_id) || can_load(arena_id)) {
+  if (moving_arena_ids_.contains(arena_id) || can_load(arena_id) || needs_recheck(arena_id)) {
     return false;
   }
   // The next sweep that finds the arena unused starts its delay.
@@ -41,8 +41,21 @@ bool ArenaArchiver::defer_request(ArenaId arena_id, Task request, FailureHandler
   }
   ++deferred_request_count_;
   deferred_requests_[arena_id].push_back({std::move(request), std::move(on_failed)});
-  load_arena(arena_id);
+  if (!needs_recheck(arena_id)) {
+    load_arena(arena_id);
+  } else if (moving_arena_ids_.insert(arena_id).second) {
+    context_.blobs.recheck_losses(arena_id, [this, token = lifetime_.get_token(), arena_id] {
+      if (!token.expired()) {
+        finish_change(arena_id);
+        context_.node.flush();
+      }
+    });
+  }
   return true;
+}
+
+bool ArenaArchiver::needs_recheck(ArenaId arena_id) const {
+  return context_.blobs.has_outdated_loss(arena_id) && !live_arenas_.contains(arena_id);
 }
 
 bool ArenaArchiver::can_load(ArenaId arena_id) const {

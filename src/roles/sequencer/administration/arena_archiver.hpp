@@ -19,7 +19,7 @@ class ArenaArchiver {
   ArenaArchiver(LeaderContext& context, const LiveArenas& live_arenas);
 
   /// Marks the arena as used. Returns false if a request for it must be deferred, because it is
-  /// archived or about to be.
+  /// archived or about to be, or because its lost objects may be back.
   [[nodiscard]] bool use_arena(ArenaId arena_id);
   /// Runs `request` once use_arena() would return true. Returns false, and drops `request`, if too
   /// many are waiting. If the object store fails, a non-empty `on_failed` runs instead.
@@ -42,6 +42,8 @@ class ArenaArchiver {
 
   /// Returns true if the arena is archived and its record is not lost.
   [[nodiscard]] bool can_load(ArenaId arena_id) const;
+  /// A request for a stopped arena is refused only for a loss that a recent read has confirmed.
+  [[nodiscard]] bool needs_recheck(ArenaId arena_id) const;
   void load_arena(ArenaId arena_id);
   void fail_deferred_requests(ArenaId arena_id, const Error& error);
   void sweep_resident_arena(const pb::ArenaRecord& arena, Instant now);
@@ -59,7 +61,7 @@ class ArenaArchiver {
   const LiveArenas& live_arenas_;
   /// Of resident arenas.
   std::map<ArenaId, Instant> use_times_;
-  /// The arenas whose archival or load is in progress.
+  /// The arenas whose archival, load or recheck is in progress.
   std::set<ArenaId> moving_arena_ids_;
   std::map<ArenaId, std::vector<DeferredRequest>> deferred_requests_;
   size_t deferred_request_count_ = 0;

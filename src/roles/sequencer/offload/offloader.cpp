@@ -49,6 +49,7 @@ uint64_t find_newest_stored_wake_blob(const pb::ArenaRecord& arena) {
 void Offloader::run_maintenance() {
   proposer_.retry_proposals();
   deleter_.continue_deletions();
+  loss_recorder_.update_losses();
   for (auto& [arena_id, job] : uploads_) {
     job.retry_upload();
   }

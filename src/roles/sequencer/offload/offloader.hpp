@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "roles/sequencer/offload/loss_recorder.hpp"
 #include "roles/sequencer/offload/pack_deleter.hpp"
 #include "roles/sequencer/offload/upload_job.hpp"
 
@@ -35,6 +36,7 @@ class Offloader {
   LeaderContext& context_;
   PackProposer proposer_{context_};
   PackDeleter deleter_{context_, proposer_};
+  LossRecorder loss_recorder_{context_, proposer_};
   bool has_proposed_origin_ = false;
   std::optional<uint32_t> origin_index_;
   /// The sweeps continue after these.

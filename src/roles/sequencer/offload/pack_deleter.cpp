@@ -10,6 +10,9 @@ namespace {
 
 constexpr int kDeletionBatchSizeMax = 32;
 constexpr Duration kDeletionRetryDelay = 5s;
+/// A leader whose clock is further ahead of the map's logs no release time. Packs are deleted in
+/// order, so one time in the far future would postpone all later deletions.
+constexpr std::chrono::seconds kClockLeadMax = 1h;
 
 }  // namespace
 
@@ -30,9 +33,11 @@ void PackDeleter::continue_deletions() {
     }
   }
   if (const int64_t unix_s_max = find_majority_unix_s_max(map, voter_ids);
-      !is_busy_ && unix_s_max != 0 && needs_release_time()) {
+      !is_busy_ && unix_s_max != 0 && local_unix_s - unix_s_max <= kClockLeadMax.count() &&
+      needs_release_time()) {
     pb::PackChange change;
-    change.set_release_unix_s(unix_s_max);
+    // The clocks in the map stand still while the controller is unreachable.
+    change.set_release_unix_s(std::max(local_unix_s, unix_s_max));
     log_change(std::move(change));
   }
 }

@@ -142,6 +142,8 @@ void apply_pack_change(ArenaTable& table, BlobSink& blobs, ArenaId arena_id,
     recall_blob(table, blobs, arena_id, *change.mutable_recall());
   } else if (change.has_deletion()) {
     registry.erase_deleted_packs(change.deletion());
+  } else if (change.has_lost_blobs()) {
+    registry.set_lost_blobs(change.lost_blobs());
   } else {
     registry.set_release_times(change.release_unix_s());
   }

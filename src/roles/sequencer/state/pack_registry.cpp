@@ -72,10 +72,14 @@ void PackRegistry::save_state(pb::PackRegistryState& state) const {
   for (const auto& [upload_id, intent] : intents_) {
     *state.add_intents() = intent;
   }
+  if (!lost_blobs_.names().empty()) {
+    *state.mutable_lost_blobs() = lost_blobs_;
+  }
 }
 
 void PackRegistry::load_state(const pb::PackRegistryState& state) {
   *this = {};
+  lost_blobs_ = state.lost_blobs();
   for (const pb::PackOrigin& origin : state.origins()) {
     origins_.push_back({origin, {origin.released_packs().begin(), origin.released_packs().end()}});
     origins_.back().description.clear_released_packs();

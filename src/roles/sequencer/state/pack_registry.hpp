@@ -28,6 +28,8 @@ class PackRegistry {
   /// By upload id.
   [[nodiscard]] const std::map<uint64_t, pb::PackIntent>& get_intents() const { return intents_; }
 
+  [[nodiscard]] const pb::LostBlobNames& get_lost_blobs() const { return lost_blobs_; }
+
   void add_origin(const pb::PackOrigin& origin);
   void add_intent(const pb::PackIntent& intent) { intents_[intent.upload_id()] = intent; }
   /// An arena now refers to the pack, or the caller releases it.
@@ -37,6 +39,7 @@ class PackRegistry {
   void release_pack(uint32_t origin_index, ArenaId arena_id, uint64_t upload_id);
   void set_release_times(int64_t unix_s);
   void erase_deleted_packs(const pb::PackDeletion& deletion);
+  void set_lost_blobs(const pb::LostBlobNames& lost_blobs) { lost_blobs_ = lost_blobs; }
 
   void save_state(pb::PackRegistryState& state) const;
   void load_state(const pb::PackRegistryState& state);
@@ -44,6 +47,7 @@ class PackRegistry {
  private:
   std::vector<Origin> origins_;
   std::map<uint64_t, pb::PackIntent> intents_;
+  pb::LostBlobNames lost_blobs_;
 };
 
 }  // namespace tickarena

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -53,6 +54,13 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
   void retry_failed_writes();
   /// Checks whether a blob that the object store has lost is back. Call it periodically.
   void probe_lost_blobs();
+  /// True if the arena has a blob that the object store had lost when it was read, over 1 s ago.
+  [[nodiscard]] bool has_outdated_loss(ArenaId arena_id) const;
+  /// Reads the arena's lost blobs from the object store again. `on_finished` never runs inline.
+  /// Needs has_outdated_loss().
+  void recheck_losses(ArenaId arena_id, Task on_finished);
+  /// Returns the first irreplaceable blobs that the object store has lost, in ascending order.
+  [[nodiscard]] std::vector<std::string> list_lost_stored_names(size_t count_max) const;
   /// Passes the content given to write() to `consume`, then its result to `on_finished`.
   void read(const std::string& name, Consumer consume, Callback on_finished);
   /// Produces a blob as it is stored.
@@ -101,6 +109,14 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
     bool has_failed = false;
   };
 
+  struct Loss {
+    StoredBlob blob;
+    Instant checked_at;
+  };
+  using Losses = std::map<std::string, Loss>;
+
+  [[nodiscard]] std::ranges::subrange<Losses::const_iterator> find_losses(ArenaId arena_id) const;
+  void recheck_loss(const Losses::value_type& loss, std::function<void(bool is_back)> on_read);
   [[nodiscard]] BlobKey get_key(const std::string& name) const;
   [[nodiscard]] BlobLocation locate_blob(const std::string& name,
                                          const pb::ArenaRecord* archived_record = nullptr) const;
@@ -123,7 +139,7 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
   BlobLocator locator_;
   std::function<void(Callback)> confirm_state_;
   /// Those that this member read in vain. The probes continue after `probed_name_`.
-  std::map<std::string, StoredBlob> lost_stored_blobs_;
+  Losses lost_stored_blobs_;
   std::string probed_name_;
   Instant next_probe_time_{};
   /// The result of get_lost_names() while `lost_stored_blobs_` is not empty.

@@ -1,6 +1,8 @@
 // The members of PartitionBlobs that direct a read to the members' disks or to the object store.
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/coverage.hpp"
 #include "roles/sequencer/storage/partition_blobs.hpp"
 
@@ -74,7 +76,8 @@ void PartitionBlobs::record_store_result(const std::string& name, const StoredBl
       spdlog::info("Partition {}: the lost blob {} is restored", partition_id_, name);
     }
   } else if (frame.error().code == ErrorCode::kCorruptData &&
-             lost_stored_blobs_.emplace(name, stored_blob).second) {
+             lost_stored_blobs_.insert_or_assign(name, Loss{stored_blob, environment_.get_time()})
+                 .second) {
     record_coverage("store.blob_lost");
     spdlog::error("Partition {}: the blob {} is lost: {}", partition_id_, name,
                   frame.error().message);
@@ -90,12 +93,68 @@ void PartitionBlobs::probe_lost_blobs() {
   auto position = lost_stored_blobs_.upper_bound(probed_name_);
   position = position != lost_stored_blobs_.end() ? position : lost_stored_blobs_.begin();
   probed_name_ = position->first;
-  pack_store_.read_blob(position->second,
-                        [self = shared_from_this(), blob = *position](const Result<Bytes>& frame) {
-                          if (frame) {
-                            self->record_store_result(blob.first, blob.second, frame);
-                          }
-                        });
+  recheck_loss(*position, [this](bool is_back) {
+    // Objects usually return together.
+    if (is_back) {
+      next_probe_time_ = {};
+      probe_lost_blobs();
+    }
+  });
+}
+
+void PartitionBlobs::recheck_loss(const Losses::value_type& loss,
+                                  std::function<void(bool)> on_read) {
+  pack_store_.read_blob(
+      loss.second.blob,
+      [self = shared_from_this(), loss, on_read = std::move(on_read)](const Result<Bytes>& frame) {
+        if (frame) {
+          self->record_store_result(loss.first, loss.second.blob, frame);
+        }
+        on_read(frame.has_value());
+      });
+}
+
+std::ranges::subrange<PartitionBlobs::Losses::const_iterator> PartitionBlobs::find_losses(
+    ArenaId arena_id) const {
+  // '/' is the character after '.'.
+  return {lost_stored_blobs_.lower_bound(fmt::format("{}.", arena_id)),
+          lost_stored_blobs_.lower_bound(fmt::format("{}/", arena_id))};
+}
+
+bool PartitionBlobs::has_outdated_loss(ArenaId arena_id) const {
+  return !lost_stored_blobs_.empty() &&
+         std::ranges::any_of(find_losses(arena_id), [this](const auto& loss) {
+           return !is_recomputable_blob(loss.first) &&
+                  environment_.get_time() - loss.second.checked_at > kLostBlobProbeInterval;
+         });
+}
+
+void PartitionBlobs::recheck_losses(ArenaId arena_id, Task on_finished) {
+  const auto running_count = std::make_shared<size_t>(0);
+  const auto finish_read = [this, arena_id, running_count,
+                            on_finished = std::move(on_finished)](bool /*is_back*/) {
+    if (--*running_count == 0) {
+      for (const auto& [name, loss] : find_losses(arena_id)) {
+        lost_stored_blobs_.at(name).checked_at = environment_.get_time();
+      }
+      on_finished();
+    }
+  };
+  for (const auto& loss : find_losses(arena_id)) {
+    ++*running_count;
+    recheck_loss(loss, finish_read);
+  }
+}
+
+std::vector<std::string> PartitionBlobs::list_lost_stored_names(size_t count_max) const {
+  std::vector<std::string> names;
+  for (auto loss = lost_stored_blobs_.begin();
+       loss != lost_stored_blobs_.end() && names.size() < count_max; ++loss) {
+    if (!is_recomputable_blob(loss->first)) {
+      names.push_back(loss->first);
+    }
+  }
+  return names;
 }
 
 const std::set<std::string>& PartitionBlobs::get_lost_names() const {
@@ -104,7 +163,7 @@ const std::set<std::string>& PartitionBlobs::get_lost_names() const {
     return local_names;
   }
   all_lost_names_ = local_names;
-  for (const auto& [name, blob] : lost_stored_blobs_) {
+  for (const auto& [name, loss] : lost_stored_blobs_) {
     if (!is_recomputable_blob(name)) {
       all_lost_names_.insert(name);
     }

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "member_fixture.hpp"
 #include "proto/partition.pb.h"
 
@@ -226,6 +228,50 @@ TEST_F(ObjectStorage, MissingOrDamagedObjectIsReportedUntilItReturns) {
   EXPECT_EQ(export_commands(), commands);
 }
 
+TEST_F(ObjectStorage, EveryArenaIsReadableOnceItsOwnObjectIsBack) {
+  start_members();
+  std::vector<ArenaId> arena_ids(20);
+  for (size_t index = 0; index < arena_ids.size(); ++index) {
+    arena_ids[index] = {create_arena(std::to_string(index)).arena().arena_id()};
+  }
+  simulation.run_for(10s);
+  const std::map<std::string, Bytes> objects = std::exchange(bucket->objects, {});
+  restart_sequencers();
+  for (const ArenaId lost_id : arena_ids) {
+    arena_id = lost_id;
+    ASSERT_EQ(ErrorCode(read_tick(1).error_code()), ErrorCode::kCorruptData);
+  }
+  for (const ArenaId returned_id : std::views::reverse(arena_ids)) {
+    arena_id = returned_id;
+    std::ranges::copy_if(
+        objects, std::inserter(bucket->objects, bucket->objects.end()), [&](const auto& object) {
+          return object.first.find(fmt::format("/{}-", arena_id)) != std::string::npos;
+        });
+    simulation.run_for(1100ms);
+    EXPECT_EQ(read_tick(1).error_message(), "");
+  }
+}
+
+TEST_F(ObjectStorage, NewLeaderReportsALossUntilTheObjectReturns) {
+  evict_lesson();
+  const std::map<std::string, Bytes> objects = std::exchange(bucket->objects, {});
+  ASSERT_EQ(ErrorCode(read_tick(1).error_code()), ErrorCode::kCorruptData);
+  const auto count_reported_losses = [&] {
+    simulation.run_for(8s);
+    return clusters[kGatewayId]->find_partition(kPartitionId)->load().lost_blobs_size();
+  };
+  ASSERT_EQ(count_reported_losses(), 1);
+  bucket->fault = BucketFault::kDown;
+  restart_sequencers();
+  bucket->fault = BucketFault::kNone;
+  EXPECT_EQ(count_reported_losses(), 1);
+  bucket->objects = objects;
+  EXPECT_EQ(count_reported_losses(), 0);
+  bucket->request_count = 0;
+  restart_sequencers();
+  EXPECT_EQ(bucket->request_count, 0);
+}
+
 TEST_F(ObjectStorage, LeaderWithoutAQuorumReportsNoLoss) {
   evict_lesson();
   // As if a successor had deleted them.
@@ -255,6 +301,34 @@ TEST_F(ObjectStorage, DeletionReachesTheStoreOnlyAfterTheDelayByAMajorityOfClock
   simulation.run_for(15s);
   EXPECT_EQ(bucket->objects.size(), object_count);
   simulation.run_for(20s);
+  EXPECT_THAT(bucket->objects, testing::IsEmpty());
+}
+
+TEST_F(ObjectStorage, DeletionDelayHoldsIfTheClocksInTheMapAreOutdated) {
+  evict_lesson();
+  simulation.run_for(30s);
+  const size_t object_count = bucket->objects.size();
+  // As after a minute without the controller, the map then has earlier times than all members.
+  const uint64_t sequence = clusters[wait_for_leader()]->get_map().sequence();
+  wait_until([&] { return clusters[wait_for_leader()]->get_map().sequence() != sequence; });
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).set_wall_clock_offset(60s);
+  }
+  ASSERT_EQ(delete_arena().error_message(), "");
+  simulation.run_for(18s);
+  EXPECT_EQ(bucket->objects.size(), object_count);
+  simulation.run_for(10s);
+  EXPECT_THAT(bucket->objects, testing::IsEmpty());
+}
+
+TEST_F(ObjectStorage, WrongClockOfAFormerLeaderPostponesNoDeletion) {
+  evict_lesson();
+  SimulatedMachine& leader = get_machine(wait_for_leader());
+  leader.set_wall_clock_offset(24h);
+  ASSERT_EQ(delete_arena().error_message(), "");
+  simulation.run_for(5s);
+  leader.kill_process();
+  simulation.run_for(30s);
   EXPECT_THAT(bucket->objects, testing::IsEmpty());
 }
 
