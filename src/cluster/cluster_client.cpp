@@ -58,7 +58,7 @@ const pb::PartitionEntry* ClusterClient::find_partition(PartitionId partition_id
 }
 
 bool ClusterClient::is_reachable(NodeId node_id) const {
-  const pb::NodeEntry* node = map_.is_sparse() ? find_node(node_id) : nullptr;
+  const pb::NodeEntry* node = find_node(node_id);
   return is_linked(node_id) || (node != nullptr && node->is_alive() && !links_.expects_link(*node));
 }
 
@@ -72,6 +72,13 @@ bool ClusterClient::is_draining(NodeId node_id) const {
   const pb::NodeEntry* node = find_node(node_id);
   return (node != nullptr && node->is_drain_requested()) ||
          (node_id.value == description_.node_id() ? is_stopping_ : stopping_ids_.contains(node_id));
+}
+
+void ClusterClient::use_partition(PartitionId partition_id) {
+  links_.use_partition(partition_id);
+  if (const std::optional<NodeId> leader_id = find_leader(partition_id)) {
+    network_.mark_link_active(*leader_id);
+  }
 }
 
 void ClusterClient::announce_stop() {
@@ -116,6 +123,7 @@ void ClusterClient::on_peer_connected(NodeId node_id) {
 }
 
 void ClusterClient::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
+  greeting_sender_ids_.erase(node_id);
   stopping_ids_.erase(node_id);
   responsive_nodes_.erase(node_id);
   peer_history_ids_.erase(node_id);
@@ -141,9 +149,10 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
   } else if (!admit_message(node_id, parsed)) {
     return;
   } else if (parsed.body_case() == pb::ClusterMessage::BODY_NOT_SET) {
+    greeting_sender_ids_.insert(node_id);
     receive_greeting(node_id, parsed);
   } else if (parsed.has_map_offer()) {
-    map_offers_.add_offer(node_id, parsed.map_offer(), environment_.get_time());
+    receive_offer(node_id, parsed.map_offer());
   } else if (parsed.has_map_request() && description_.role() == pb::NODE_ROLE_SEQUENCER) {
     map_sender_.answer_map_request(node_id);
   } else if (parsed.has_map() && parsed.base_sequence() != 0) {

@@ -26,6 +26,8 @@ class ClusterObserver {
   virtual ~ClusterObserver() = default;
 
   virtual void on_map_changed() {}
+  /// Precedes every later message of the offering sequencer.
+  virtual void on_map_offered(const pb::MapOffer& /*offer*/) {}
   virtual void on_controller_hosts_changed() {}
   /// The sequencers hold another cluster history than before, or were rolled back. Nothing that was
   /// derived from the previous history is valid, even if its ids and terms recur. Never called on a
@@ -44,8 +46,8 @@ class ClusterObserver {
 /// Every node's view of the cluster. Registers the node with the controller, keeps the newest
 /// cluster map, opens the links that the node's role needs, and tracks partition leaders.
 ///
-/// Leaders announce themselves on their links, so failover does not involve the controller. With a
-/// sparse map, a role must call use_partition() and use_node() for the links that it needs.
+/// Leaders announce themselves on their links, so failover does not involve the controller. A
+/// role must call use_partition() and use_node() for the links that it needs.
 class ClusterClient final : private PeerHandler, private Poller {
  public:
   using NodeRequestCallback = ControllerRequests::Callback;
@@ -86,7 +88,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Returns the connected node that announced leadership of `partition_id` in the highest known
   /// term and has not resigned.
   [[nodiscard]] std::optional<NodeId> find_leader(PartitionId partition_id) const;
-  /// As find_leader(), or else the leader in a sparse map, unless this node fails to reach it.
+  /// As find_leader(), or else the leader in the map, unless this node fails to reach that one or
+  /// has its announcements.
   [[nodiscard]] std::optional<NodeId> find_known_leader(PartitionId partition_id) const;
   /// Returns the term of find_known_leader(), or else the highest announced one, or 0.
   [[nodiscard]] Term get_leader_term(PartitionId partition_id) const;
@@ -96,7 +99,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   [[nodiscard]] bool is_linked(NodeId node_id) const {
     return node_id.value == description_.node_id() || network_.is_connected(node_id);
   }
-  /// As is_linked(). Also true for a live node of a sparse map to which no link is expected.
+  /// As is_linked(). Also true for a live node to which no link is expected.
   [[nodiscard]] bool is_reachable(NodeId node_id) const;
   /// Returns true if the controller has a leader and a map has arrived recently.
   [[nodiscard]] bool is_map_current() const;
@@ -121,7 +124,7 @@ class ClusterClient final : private PeerHandler, private Poller {
 
   /// Keeps links to all members of `partition_id` for LinkPlanner::kLeaseDuration, so that
   /// find_leader() knows its leader. Call it when work begins, and from add_load() while it lasts.
-  void use_partition(PartitionId partition_id) { links_.use_partition(partition_id); }
+  void use_partition(PartitionId partition_id);
   /// The same for one node.
   void use_node(NodeId node_id) { links_.use_node(node_id); }
 
@@ -205,6 +208,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Makes a delta in `message` a whole map, unless it applies to `map_`.
   [[nodiscard]] Result<void> decode_map(NodeId sender_id, pb::ClusterMessage& message);
   void receive_map(NodeId sender_id, pb::ClusterMap&& map);
+  void receive_offer(NodeId sender_id, const pb::MapOffer& offer);
   void install_map(NodeId sender_id, pb::ClusterMap&& map);
   void install_delta(pb::ClusterMap&& delta);
   void handle_map_change();
@@ -246,6 +250,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   Instant start_time_ = environment_.get_time();
   /// The announcements of the partitions that this node leads.
   std::map<PartitionId, pb::ClusterMessage> own_announcements_;
+  /// The sequencers whose current link has carried a greeting, which their announcements accompany.
+  std::set<NodeId> greeting_sender_ids_;
   bool is_stopping_ = false;
   /// The nodes whose current link has carried a stop notice.
   std::set<NodeId> stopping_ids_;

@@ -46,7 +46,7 @@ bool ClusterClient::admit_message(NodeId node_id, const pb::ClusterMessage& mess
     network_.restrict_link(node_id);
     // The other members of this node's partitions may need its answers to recover.
     if (foreign_controller_id_ == node_id && message.has_map()) {
-      links_.connect_dense_nodes(message.map());
+      links_.connect_foreign_mesh(message.map());
     }
   }
   return is_compatible;

@@ -12,13 +12,16 @@ std::optional<NodeId> ClusterClient::find_leader(PartitionId partition_id) const
 }
 
 std::optional<NodeId> ClusterClient::find_known_leader(PartitionId partition_id) const {
-  if (const std::optional<NodeId> leader_id = find_leader(partition_id);
-      leader_id || !map_.is_sparse()) {
+  if (const std::optional<NodeId> leader_id = find_leader(partition_id)) {
     return leader_id;
   }
   const pb::PartitionEntry* partition = find_partition(partition_id);
   const NodeId leader_id{partition == nullptr ? 0 : partition->leader_node_id()};
-  return leader_id != NodeId{} && is_reachable(leader_id) ? std::optional(leader_id) : std::nullopt;
+  const bool would_have_announced =
+      leader_id == network_.get_node_id() || greeting_sender_ids_.contains(leader_id);
+  return leader_id != NodeId{} && !would_have_announced && is_reachable(leader_id)
+             ? std::optional(leader_id)
+             : std::nullopt;
 }
 
 Term ClusterClient::get_leader_term(PartitionId partition_id) const {

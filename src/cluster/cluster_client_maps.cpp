@@ -80,6 +80,16 @@ void ClusterClient::receive_map(NodeId sender_id, pb::ClusterMap&& map) {
   }
 }
 
+void ClusterClient::receive_offer(NodeId sender_id, const pb::MapOffer& offer) {
+  map_offers_.add_offer(sender_id, offer, environment_.get_time());
+  if (description_.role() == pb::NODE_ROLE_SEQUENCER) {
+    map_sender_.forward_offer(offer);
+  }
+  for (ClusterObserver* observer : observers_) {
+    observer->on_map_offered(offer);
+  }
+}
+
 void ClusterClient::retain_map_state(Term controller_term) {
   if (get_generation(controller_term) > get_generation({map_.term()})) {
     retained_state_.add_map(map_);

@@ -1,6 +1,7 @@
 #include "cluster/link_planner.hpp"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "base/hash.hpp"
@@ -14,12 +15,13 @@ namespace {
 constexpr Duration kDialTimeout = 1s;
 /// The nodes of a role by which a node judges whether it is isolated: one for each of three zones.
 constexpr size_t kWitnessCount = 3;
-/// The nearest nodes that are leased in addition, in place of those that are not usable.
+/// The nearest nodes that are leased in addition, in place of those that are not usable. Sequencers
+/// have no such limit, because a node without one accepts no token.
 constexpr size_t kSubstituteCountMax = 12;
 /// A busier simulator gets a substitute.
 constexpr double kUsableUtilizationMax = 0.5;
 
-bool needs_dense_link(pb::NodeRole role, pb::NodeRole other_role) {
+bool needs_mesh_link(pb::NodeRole role, pb::NodeRole other_role) {
   const auto [lower_role, higher_role] = std::minmax(role, other_role);
   return lower_role == pb::NODE_ROLE_SEQUENCER || higher_role == pb::NODE_ROLE_ROUTER;
 }
@@ -59,38 +61,14 @@ LinkPlanner::LinkPlanner(Environment& environment, PeerNetwork& network,
       own_(own),
       configured_controllers_(std::move(controllers)),
       map_(map) {
-  for (const ControllerAddress& controller : controllers_) {
-    if (should_dial(controller.node_id, pb::NODE_ROLE_SEQUENCER)) {
-      network_.connect(controller.node_id, controller.peer_address);
-    }
-  }
+  update_dialers();
 }
 
 void LinkPlanner::set_controllers(std::vector<ControllerAddress> controllers) {
-  for (const ControllerAddress& former : std::exchange(controllers_, std::move(controllers))) {
-    network_.stop_connecting(former.node_id);
-  }
-  apply_map();
+  controllers_ = std::move(controllers);
   // A host with another list may not dial this node.
-  for (const ControllerAddress& controller : controllers_) {
-    network_.connect(controller.node_id, controller.peer_address);
-  }
-}
-
-void LinkPlanner::dial_configured_controllers() {
-  // No host dials this one if it was replaced while it was down.
-  if (map_.nodes().empty() && environment_.get_time() >= start_time_ + kDialTimeout) {
-    for (const ControllerAddress& controller : controllers_) {
-      network_.connect(controller.node_id, controller.peer_address);
-    }
-  }
-  for (const auto& [node_id, peer_address] : configured_controllers_) {
-    if (!is_controller(node_id) && !leases_.contains(node_id) &&
-        std::ranges::count(dense_ids_, node_id) == 0) {
-      has_controller_ ? network_.stop_connecting(node_id)
-                      : network_.connect(node_id, peer_address, /*is_peer_down=*/true);
-    }
-  }
+  dials_all_controllers_ = true;
+  apply_map();
 }
 
 bool LinkPlanner::is_controller(NodeId node_id) const {
@@ -98,10 +76,14 @@ bool LinkPlanner::is_controller(NodeId node_id) const {
          controllers_.end();
 }
 
+bool LinkPlanner::is_mesh_peer(const pb::ClusterMap& map, const pb::NodeEntry& node) const {
+  return !map.is_sparse() && needs_mesh_link(own_.role(), node.description().role());
+}
+
 bool LinkPlanner::should_dial(NodeId node_id, pb::NodeRole role) const {
   // Controller hosts sort first, because their addresses are known without a map.
   const NodeId own_id{own_.node_id()};
-  return needs_dense_link(own_.role(), role) &&
+  return needs_mesh_link(own_.role(), role) &&
          std::tuple(own_.role(), !is_controller(own_id), own_id) >
              std::tuple(role, !is_controller(node_id), node_id);
 }
@@ -123,43 +105,73 @@ void LinkPlanner::apply_map() {
   std::ranges::sort(sequencer_ids);
   network_.set_relays(std::move(sequencer_ids), std::move(controller_ids));
   network_.set_sparse(map_.is_sparse());
-  for (const NodeId node_id : std::exchange(dense_ids_, {})) {
-    network_.stop_connecting(node_id);
+  mesh_ids_.clear();
+  for (const pb::NodeEntry& node : map_.nodes()) {
+    if (is_mesh_peer(map_, node)) {
+      mesh_ids_.push_back({node.description().node_id()});
+    }
   }
-  if (map_.is_sparse()) {
-    renew_leases(has_controller_);
-    return;
+  mesh_dialers_ = plan_mesh_dialers(map_);
+  renew_leases(has_controller_);
+}
+
+void LinkPlanner::connect_foreign_mesh(const pb::ClusterMap& map) {
+  Dialers dialers = plan_mesh_dialers(map);
+  dialers.merge(plan_mesh_dialers(map_));
+  mesh_dialers_ = std::move(dialers);
+  update_dialers();
+}
+
+LinkPlanner::Dialers LinkPlanner::plan_mesh_dialers(const pb::ClusterMap& map) const {
+  Dialers dialers;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    if (const NodeId node_id{node.description().node_id()};
+        is_mesh_peer(map, node) && should_dial(node_id, node.description().role())) {
+      dialers[node_id] = {node.description().peer_address()};
+    }
   }
-  for (const auto& [node_id, lease] : std::exchange(leases_, {})) {
-    if (!is_controller(node_id)) {
+  return dialers;
+}
+
+LinkPlanner::Dialers LinkPlanner::plan_dialers() const {
+  Dialers dialers = mesh_dialers_;
+  for (const auto& [node_id, lease] : leases_) {
+    if (const pb::NodeEntry* node = find_map_entry(map_.nodes(), node_id.value);
+        node != nullptr && !is_mesh_peer(map_, *node) && !is_controller(node_id)) {
+      dialers[node_id] = {node->description().peer_address(), is_down(*node)};
+    }
+  }
+  for (const auto& [node_id, peer_address] : controllers_) {
+    if (dials_all_controllers_ || should_dial(node_id, pb::NODE_ROLE_SEQUENCER)) {
+      dialers[node_id] = {peer_address};
+    }
+  }
+  for (const auto& [node_id, peer_address] : configured_controllers_) {
+    if (!has_controller_ && !is_controller(node_id)) {
+      dialers.try_emplace(node_id, Dialer{peer_address, /*is_peer_down=*/true});
+    }
+  }
+  return dialers;
+}
+
+void LinkPlanner::update_dialers() {
+  has_new_lease_ = false;
+  const Dialers previous_dialers = std::exchange(dialers_, plan_dialers());
+  for (const auto& [node_id, dialer] : previous_dialers) {
+    if (!dialers_.contains(node_id)) {
       network_.stop_connecting(node_id);
     }
   }
-  partition_end_times_.clear();
-  connect_dense_nodes(map_);
-}
-
-void LinkPlanner::connect_dense_nodes(const pb::ClusterMap& map) {
-  if (map.is_sparse()) {
-    return;
-  }
-  dense_ids_.clear();
-  for (const pb::NodeEntry& node : map.nodes()) {
-    if (const NodeId node_id{node.description().node_id()};
-        !is_controller(node_id) && should_dial(node_id, node.description().role())) {
-      network_.connect(node_id, node.description().peer_address());
-      dense_ids_.push_back(node_id);
+  for (const auto& [node_id, dialer] : dialers_) {
+    if (const auto previous = previous_dialers.find(node_id);
+        previous == previous_dialers.end() || previous->second != dialer) {
+      network_.connect(node_id, dialer.address, dialer.is_peer_down);
     }
   }
 }
 
-void LinkPlanner::dial_node(const pb::NodeEntry& node) {
-  network_.connect({node.description().node_id()}, node.description().peer_address(),
-                   is_down(node));
-}
-
 LinkPlanner::Lease* LinkPlanner::lease_node(NodeId node_id) {
-  if (!map_.is_sparse() || node_id.value == own_.node_id()) {
+  if (node_id.value == own_.node_id()) {
     return nullptr;
   }
   const Instant now = environment_.get_time();
@@ -167,13 +179,10 @@ LinkPlanner::Lease* LinkPlanner::lease_node(NodeId node_id) {
     lease->second.end_time = now + kLeaseDuration;
     return &lease->second;
   }
-  const pb::NodeEntry* node = find_map_entry(map_.nodes(), node_id.value);
-  if (node == nullptr) {
+  if (find_map_entry(map_.nodes(), node_id.value) == nullptr) {
     return nullptr;
   }
-  if (!is_controller(node_id)) {
-    dial_node(*node);
-  }
+  has_new_lease_ = true;
   return &(leases_[node_id] = {now, now + kLeaseDuration});
 }
 
@@ -183,15 +192,19 @@ void LinkPlanner::lease_node_with_load(NodeId node_id) {
   }
 }
 
-void LinkPlanner::use_partition(PartitionId partition_id) {
-  if (!map_.is_sparse()) {
-    return;
+void LinkPlanner::use_node(NodeId node_id) {
+  lease_node(node_id);
+  if (has_new_lease_) {
+    update_dialers();
   }
+}
+
+void LinkPlanner::use_partition(PartitionId partition_id) {
   const auto [entry, is_new] =
       partition_end_times_.insert_or_assign(partition_id, environment_.get_time() + kLeaseDuration);
   if (const pb::PartitionEntry* partition =
           is_new ? find_map_entry(map_.partitions(), partition_id.value) : nullptr) {
-    visit_members(*partition, [this](NodeId node_id) { lease_node(node_id); });
+    visit_members(*partition, [this](NodeId node_id) { use_node(node_id); });
   }
 }
 
@@ -200,12 +213,16 @@ void LinkPlanner::lease_nearest(pb::NodeRole role, double position, size_t count
   size_t leased_count = 0;
   neighborhoods_.at(role).visit_nearest(position, [&](NodeId node_id) {
     const pb::NodeEntry& node = *find_map_entry(map_.nodes(), node_id.value);
-    if (is_down(node) || node.is_drain_requested()) {
+    if (is_down(node) || node.is_drain_requested() || is_controller(node_id)) {
       return true;
     }
     const bool is_placement_target =
         role == pb::NODE_ROLE_SIMULATOR && own_.role() == pb::NODE_ROLE_SEQUENCER;
-    is_placement_target ? lease_node_with_load(node_id) : use_node(node_id);
+    if (is_placement_target) {
+      lease_node_with_load(node_id);
+    } else {
+      lease_node(node_id);
+    }
     const bool is_full =
         is_placement_target &&
         node.load().replica_core_count() > kUsableUtilizationMax * node.load().core_count();
@@ -216,7 +233,8 @@ void LinkPlanner::lease_nearest(pb::NodeRole role, double position, size_t count
                            node.eviction().reason() == pb::EVICTION_REASON_NONE &&
                            (answers || !expects_link(node));
     usable_count += is_usable ? 1 : 0;
-    return usable_count < count && ++leased_count < count + kSubstituteCountMax;
+    return usable_count < count &&
+           (role == pb::NODE_ROLE_SEQUENCER || ++leased_count < count + kSubstituteCountMax);
   });
 }
 
@@ -226,15 +244,20 @@ void LinkPlanner::lease_standing_links() {
     return;
   }
   const NodeId own_id{own_.node_id()};
-  if (own_.role() == pb::NODE_ROLE_ROUTER) {
-    lease_nearest(pb::NODE_ROLE_SIMULATOR, neighborhoods_.at(own_.role()).get_position(own_id),
-                  kWitnessCount);
+  const double position = neighborhoods_.at(own_.role()).get_position(own_id);
+  if (own_.role() == pb::NODE_ROLE_GATEWAY) {
+    // Without the controller, only the sequencers themselves tell which partitions have a leader.
+    const bool needs_all = environment_.get_time() >= controller_seen_time_ + kDialTimeout;
+    lease_nearest(pb::NODE_ROLE_SEQUENCER, position, needs_all ? SIZE_MAX : kWitnessCount);
+  } else if (own_.role() == pb::NODE_ROLE_ROUTER) {
+    lease_nearest(pb::NODE_ROLE_SEQUENCER, position, kWitnessCount);
+    lease_nearest(pb::NODE_ROLE_SIMULATOR, position, kWitnessCount);
   }
   if (own_.role() != pb::NODE_ROLE_SEQUENCER) {
     return;
   }
   for (const auto role : {pb::NODE_ROLE_SIMULATOR, pb::NODE_ROLE_ROUTER, pb::NODE_ROLE_GATEWAY}) {
-    lease_nearest(role, neighborhoods_.at(own_.role()).get_position(own_id), kWitnessCount);
+    lease_nearest(role, position, kWitnessCount);
   }
   const Neighborhoods& simulators = neighborhoods_.at(pb::NODE_ROLE_SIMULATOR);
   for (const auto* partitions : {&map_.partitions(), &map_.pending_partitions()}) {
@@ -257,12 +280,12 @@ void LinkPlanner::lease_standing_links() {
 }
 
 void LinkPlanner::renew_leases(bool has_controller) {
-  has_controller_ = has_controller;
-  dial_configured_controllers();
-  if (!map_.is_sparse()) {
-    return;
-  }
   const Instant now = environment_.get_time();
+  if (std::exchange(has_controller_, has_controller) || has_controller) {
+    controller_seen_time_ = now;
+  }
+  // No host dials this one if it was replaced while it was down.
+  dials_all_controllers_ |= map_.nodes().empty() && now >= start_time_ + kDialTimeout;
   lease_standing_links();
   std::erase_if(partition_end_times_, [&](const auto& entry) { return now >= entry.second; });
   for (const auto& [partition_id, end_time] : partition_end_times_) {
@@ -278,45 +301,36 @@ void LinkPlanner::renew_leases(bool has_controller) {
     }
   }
   std::erase_if(leases_, [&](const auto& entry) {
-    const auto& [node_id, lease] = entry;
-    const pb::NodeEntry* node = find_map_entry(map_.nodes(), node_id.value);
-    const bool has_ended = node == nullptr || now >= lease.end_time;
-    if (!is_controller(node_id)) {
-      has_ended ? network_.stop_connecting(node_id) : dial_node(*node);
-    }
-    return has_ended;
+    return now >= entry.second.end_time ||
+           find_map_entry(map_.nodes(), entry.first.value) == nullptr;
   });
+  update_dialers();
 }
 
 bool LinkPlanner::expects_link(const pb::NodeEntry& node) const {
-  if (!map_.is_sparse()) {
-    return needs_dense_link(own_.role(), node.description().role());
-  }
   const NodeId node_id{node.description().node_id()};
   const auto lease = leases_.find(node_id);
-  return is_controller(node_id) ||
+  return is_mesh_peer(map_, node) || is_controller(node_id) ||
          (lease != leases_.end() &&
           environment_.get_time() >= lease->second.start_time + kDialTimeout);
 }
 
 std::vector<const pb::NodeEntry*> LinkPlanner::list_expected_links() const {
-  std::vector<const pb::NodeEntry*> nodes;
-  if (map_.is_sparse()) {
-    for (const ControllerAddress& controller : controllers_) {
-      nodes.push_back(find_map_entry(map_.nodes(), controller.node_id.value));
-    }
-    for (const auto& [node_id, lease] : leases_) {
-      if (!is_controller(node_id)) {
-        nodes.push_back(find_map_entry(map_.nodes(), node_id.value));
-      }
-    }
-  } else {
-    nodes.assign(map_.nodes().pointer_begin(), map_.nodes().pointer_end());
+  std::set<NodeId> node_ids(mesh_ids_.begin(), mesh_ids_.end());
+  for (const ControllerAddress& controller : controllers_) {
+    node_ids.insert(controller.node_id);
   }
-  std::erase_if(nodes, [this](const pb::NodeEntry* node) {
-    return node == nullptr || !node->is_alive() ||
-           node->description().node_id() == own_.node_id() || !expects_link(*node);
-  });
+  for (const auto& [node_id, lease] : leases_) {
+    node_ids.insert(node_id);
+  }
+  node_ids.erase({own_.node_id()});
+  std::vector<const pb::NodeEntry*> nodes;
+  for (const NodeId node_id : node_ids) {
+    if (const pb::NodeEntry* node = find_map_entry(map_.nodes(), node_id.value);
+        node != nullptr && node->is_alive() && expects_link(*node)) {
+      nodes.push_back(node);
+    }
+  }
   return nodes;
 }
 

@@ -14,10 +14,11 @@ namespace tickarena {
 
 /// Decides which peers a node dials (journal/level-control-plane.md).
 ///
-/// Every node links to the controller's hosts. With a dense map, it also links to every sequencer,
-/// and every router to every simulator and router. With a sparse map, each other link has a lease:
-/// for the node's present work, or renewed here for the members of a sequencer's partitions and for
-/// the nearest nodes of the roles that it needs.
+/// Every node links to the controller's hosts, and to the nodes on which it has a lease: for its
+/// present work, or renewed here for the members of a sequencer's partitions and for the nearest
+/// nodes of the roles that it needs. A dense map adds a mesh, of every node with every sequencer
+/// and of every router with every simulator and router. The dialers are computed from these sets
+/// alone, so no change of the map needs a transition.
 class LinkPlanner {
  public:
   static constexpr Duration kLeaseDuration = 5s;
@@ -33,11 +34,10 @@ class LinkPlanner {
   void apply_map();
   /// Call it periodically. Only with `has_controller` does the map show which nodes are down.
   void renew_leases(bool has_controller);
-  /// Dials the nodes of `map` if it is dense. It may be of another cluster history.
-  void connect_dense_nodes(const pb::ClusterMap& map);
+  /// Also dials the mesh of `map`, which is of another cluster history, until apply_map().
+  void connect_foreign_mesh(const pb::ClusterMap& map);
 
-  /// Both have an effect only with a sparse map.
-  void use_node(NodeId node_id) { lease_node(node_id); }
+  void use_node(NodeId node_id);
   void use_partition(PartitionId partition_id);
 
   [[nodiscard]] const std::vector<ControllerAddress>& get_controllers() const {
@@ -62,20 +62,31 @@ class LinkPlanner {
     Instant load_end_time{};
   };
 
-  /// Returns null if the link to `node_id` needs no lease, or the map lacks that node.
+  struct Dialer {
+    std::string address;
+    bool is_peer_down = false;
+
+    bool operator==(const Dialer&) const = default;
+  };
+  using Dialers = std::map<NodeId, Dialer>;
+
+  /// Returns null if `node_id` is this node, or the map lacks it.
   Lease* lease_node(NodeId node_id);
   void lease_node_with_load(NodeId node_id);
   /// Leases the nodes of `role` by distance from `position`, until `count` of them are usable.
   void lease_nearest(pb::NodeRole role, double position, size_t count);
   void lease_standing_links();
-  void dial_configured_controllers();
+  [[nodiscard]] Dialers plan_mesh_dialers(const pb::ClusterMap& map) const;
+  [[nodiscard]] Dialers plan_dialers() const;
+  /// The only caller of PeerNetwork::connect() and stop_connecting().
+  void update_dialers();
   /// Returns the live nodes, other than this one, for which expects_link() holds.
   [[nodiscard]] std::vector<const pb::NodeEntry*> list_expected_links() const;
-  void dial_node(const pb::NodeEntry& node);
   [[nodiscard]] bool is_down(const pb::NodeEntry& node) const {
     return has_controller_ && !node.is_alive();
   }
-  /// For a dense map, or a controller host.
+  [[nodiscard]] bool is_mesh_peer(const pb::ClusterMap& map, const pb::NodeEntry& node) const;
+  /// Selects the end that dials a link of the mesh, or to a controller host.
   [[nodiscard]] bool should_dial(NodeId node_id, pb::NodeRole role) const;
 
   Environment& environment_;
@@ -88,8 +99,13 @@ class LinkPlanner {
   uint64_t ring_digest_ = 0;
   Instant start_time_ = environment_.get_time();
   bool has_controller_ = false;
-  /// The nodes that are dialed for a dense map.
-  std::vector<NodeId> dense_ids_;
+  Instant controller_seen_time_ = start_time_;
+  bool dials_all_controllers_ = false;
+  std::vector<NodeId> mesh_ids_;
+  Dialers mesh_dialers_;
+  /// What `network_` dials. It lacks a lease while `has_new_lease_`.
+  Dialers dialers_;
+  bool has_new_lease_ = false;
   std::map<NodeId, Lease> leases_;
   std::map<PartitionId, Instant> partition_end_times_;
 };

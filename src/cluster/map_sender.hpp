@@ -9,6 +9,9 @@ namespace tickarena {
 
 /// Sends a sequencer's maps to other nodes: those that it publishes as the controller's leader, and
 /// otherwise the one that it has, so that nodes get a map while they do not reach that leader.
+///
+/// At every cluster size, the first messages of a link have the revocations and key states. So a
+/// node that has an answer of a sequencer also has the revocations that the sequencer had.
 class MapSender {
  public:
   /// `map` is the node's own.
@@ -28,14 +31,19 @@ class MapSender {
   /// controller does not reach. They still serve, and would otherwise go on accepting revoked
   /// tokens and using outdated placements.
   void forward_map();
+  /// Passes on the revocations and key states of another sequencer's `offer` if they are news.
+  void forward_offer(const pb::MapOffer& offer);
   void handle_connection(NodeId node_id);
   void handle_disconnection(NodeId node_id);
   void answer_map_request(NodeId node_id);
 
  private:
   [[nodiscard]] bool has_backlog(NodeId node_id) const;
-  /// Of a sparse map it sends only the position.
+  /// Returns the newest revocations and key states that this node knows.
+  [[nodiscard]] pb::MapOffer get_access_state() const;
+  /// A dense map is small enough to take the place of its offer.
   void offer_map(NodeId node_id);
+  void send_offer(NodeId node_id);
   void send_own_map(NodeId node_id);
 
   PeerNetwork& network_;
@@ -43,8 +51,11 @@ class MapSender {
   bool is_publishing_ = false;
   /// While this node publishes sparse maps.
   std::optional<MapEncoder> encoder_;
-  /// `map_` as a message, or empty.
+  /// The last one that forward_offer() passed on, until `map_` is as new.
+  std::optional<pb::MapOffer> newer_offer_;
+  /// `map_` and its offer as messages, or empty.
   Bytes encoded_map_;
+  Bytes encoded_offer_;
 };
 
 }  // namespace tickarena

@@ -798,6 +798,12 @@ ClusterVersion PeerNetwork::get_version(NodeId node_id) const {
   return link == nullptr ? 0 : link->version;
 }
 
+void PeerNetwork::mark_link_active(NodeId node_id) {
+  if (Link* link = implementation_->find_open_link(node_id)) {
+    link->idle_check_count = 0;
+  }
+}
+
 void PeerNetwork::set_sparse(bool is_sparse) {
   implementation_->set_sparse(is_sparse);
 }

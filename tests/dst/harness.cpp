@@ -25,9 +25,10 @@ Obstacle add_situation(std::string_view situation, const Obstacle& obstacle) {
 }
 
 /// A quarter of the runs have sparse maps. In another quarter, an added node makes them sparse.
-ClusterShape select_map_mode(uint64_t seed, ClusterShape shape) {
+ClusterShape select_map_mode(uint64_t seed, bool starts_at_dense_limit, ClusterShape shape) {
   size_t& count_max = shape.resources.controller_options.dense_node_count_max;
-  if (const uint64_t mode = mix_bits(mix_bits(seed) + 1) % 4; mode == 0) {
+  if (const uint64_t mode = starts_at_dense_limit ? 1 : mix_bits(mix_bits(seed) + 1) % 4;
+      mode == 0) {
     count_max = 0;
   } else if (mode == 1) {
     count_max =
@@ -38,11 +39,12 @@ ClusterShape select_map_mode(uint64_t seed, ClusterShape shape) {
 
 }  // namespace
 
-Harness::Harness(uint64_t seed, bool needs_small_segments, bool may_force_recovery)
+Harness::Harness(uint64_t seed, bool needs_small_segments, bool may_force_recovery,
+                 bool starts_at_dense_limit)
     : simulation(draw_simulation_options(seed)), cluster(simulation, [&] {
         ClusterShape shape = draw_cluster_shape(random, needs_small_segments);
         draw_object_store(seed, may_force_recovery, shape);
-        return select_map_mode(seed, shape);
+        return select_map_mode(seed, starts_at_dense_limit, shape);
       }()) {
   set_coverage_observer([this](std::string_view name) {
     spdlog::debug("branch {}", name);

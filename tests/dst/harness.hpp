@@ -21,7 +21,8 @@ inline constexpr Duration kProgressTimeout = 30s;
 /// The cluster and the clients of one run, what they recorded, and the loop that advances them.
 class Harness {
  public:
-  Harness(uint64_t seed, bool needs_small_segments, bool may_force_recovery);
+  Harness(uint64_t seed, bool needs_small_segments, bool may_force_recovery,
+          bool starts_at_dense_limit);
   ~Harness();
 
   void run_for(Duration duration);

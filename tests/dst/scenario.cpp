@@ -34,6 +34,7 @@ struct Schedule {
   /// The share of the runs that begin with it. The remaining runs have only random faults.
   int percentage;
   bool needs_small_segments = false;
+  bool starts_at_dense_limit = false;
 };
 
 constexpr auto kSchedules = std::to_array<Schedule>({
@@ -57,6 +58,7 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"controller_replacement", replace_controller_hosts, ScheduleKind::kAvailability, 2},
     {"overlapping_replacements", request_controller_replacements, ScheduleKind::kDurability, 1},
     {"recovery_after_replacement", force_recovery_after_replacement, ScheduleKind::kDataLoss, 1},
+    {"resize", resize_across_dense_limit, ScheduleKind::kAvailability, 3, false, true},
 });
 
 /// Returns null for a run with only random faults.
@@ -78,7 +80,8 @@ class Scenario {
         has_gateway_students_(mix_bits(mix_bits(~seed)) % 3 == 0),
         has_match_(mix_bits(mix_bits(~seed)) % 7 == 0),
         harness_(seed, schedule != nullptr && schedule->needs_small_segments,
-                 schedule != nullptr && schedule->kind == ScheduleKind::kDataLoss) {}
+                 schedule != nullptr && schedule->kind == ScheduleKind::kDataLoss,
+                 schedule != nullptr && schedule->starts_at_dense_limit) {}
 
   ScenarioResult run(std::function<void()> on_time_advanced) {
     harness_.on_time_advanced = std::move(on_time_advanced);

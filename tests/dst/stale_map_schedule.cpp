@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "base/coverage.hpp"
@@ -76,7 +77,82 @@ void check_token_is_refused(Harness& harness, AdminClient& revoked_admin, bool h
       });
 }
 
+/// Revokes the owner of a new arena while `stale_gateway` is cut off. The owner's requests wait
+/// there when its links return.
+void revoke_owner_during_cut(Harness& harness, AdminClient& admin, AdminClient& owner,
+                             const std::string& subject, const SimulatedNode& stale_gateway) {
+  const Result<ArenaId> arena_id = owner.create_arena("{}");
+  set_sequencer_links_blocked(harness, stale_gateway, true);
+  const Result<Bytes> revoked = arena_id.and_then([&](ArenaId /*id*/) {
+    return admin.call_api("POST", "/v1/revocations",
+                          fmt::format(R"({{"subject": "{}"}})", subject));
+  });
+  if (!revoked) {
+    harness.violations.push_back({"progress", revoked.error().message});
+  } else {
+    const std::string path = fmt::format("/v1/arenas/{}", *arena_id);
+    for (const auto& [method, target, body] : std::to_array<std::array<std::string, 3>>(
+             {{"POST", path + "/join", ""},
+              {"GET", "/v1/arenas", ""},
+              {"POST", "/v1/arenas", R"({"name": "arena", "scene": {}})"},
+              {"DELETE", path, ""}})) {
+      owner.send_request(
+          method, target, body, [&harness, request = fmt::format("{} {}", method, target)](const auto& response) {
+            if (response) {
+              harness.violations.push_back({"map", "a revoked teacher was served " + request});
+            } else if (response.error().code == ErrorCode::kTokenRevoked) {
+              record_coverage("dst.revoked_owner_refused");
+            }
+          });
+    }
+  }
+  harness.run_for(harness.random.draw_duration(10ms, 3s));
+  set_sequencer_links_blocked(harness, stale_gateway, false);
+  harness.run_for(2s);
+}
+
 }  // namespace
+
+void resize_across_dense_limit(Harness& harness) {
+  SimulatedCluster& cluster = harness.cluster;
+  const auto gateways = draw_permutation(harness.random, cluster.select_nodes(NodeRole::kGateway));
+  AdminClient admin(harness, "resizing-admin", {get_client_url(gateways[0]->config)}, "admin");
+  SimulatedNode& added_node = cluster.add_node(NodeRole::kSimulator);
+  const std::string path = fmt::format("/v1/nodes/{}", added_node.config.node_id);
+  const int64_t step_count = harness.random.draw_between(2, 3);
+  for (int step = 0; step < step_count && harness.violations.empty(); ++step) {
+    const bool is_sparse = step % 2 == 0;
+    is_sparse ? cluster.start_node(added_node) : Harness::kill_node(added_node);
+    const auto find_obstacle = [&]() -> Obstacle {
+      if (gateways[0]->node->get_cluster().get_map().is_sparse() == is_sparse) {
+        return std::nullopt;
+      }
+      // The removal conflicts until the controller has noticed the node's exit.
+      if (!is_sparse) {
+        std::ignore = admin.call_api("POST", path + "/drain").and_then([&](const Bytes& /*body*/) {
+          return admin.call_api("DELETE", path);
+        });
+      }
+      return fmt::format("the map does not have is_sparse={}", is_sparse);
+    };
+    if (!harness.wait_until(find_obstacle)) {
+      break;
+    }
+    // Unused links close after 5 s.
+    harness.run_for(harness.random.draw_duration(0s, 7s));
+    const std::string subject = fmt::format("former-teacher-{}", step);
+    AdminClient owner(harness, subject, {get_client_url(gateways[1]->config)}, subject,
+                      Role::kTeacher);
+    revoke_owner_during_cut(harness, admin, owner, subject, *gateways[1]);
+    Harness::kill_node(
+        *draw_permutation(harness.random, cluster.select_nodes(NodeRole::kSequencer)).front());
+    for (SimulatedNode* sequencer : cluster.select_nodes(NodeRole::kSequencer)) {
+      cluster.start_node(*sequencer);
+    }
+    harness.wait_for_recovery(fmt::format("with is_sparse={}", is_sparse));
+  }
+  cluster.start_all_nodes();
+}
 
 void serve_with_stale_maps(Harness& harness) {
   Random& random = harness.random;

@@ -44,6 +44,7 @@ VARIANTS = {
     "power": {"scenario_class": PowerLossScenario, "member_count": 3, "spare_count": 0},
     "restore": {"scenario_class": LiveRestoreScenario, "member_count": 3, "spare_count": 0},
     "overload": {"scenario_class": OverloadScenario, "member_count": 3, "spare_count": 0},
+    "large": {"scenario_class": LargeScenario, "member_count": 3, "spare_count": 0},
 }
 # These run only with --variant or --all-variants, because they take minutes.
 # The first needs scripts/install-minio.
@@ -53,11 +54,12 @@ EXTRA_VARIANTS = {
     "hosts": {"scenario_class": ReplacementScenario, "member_count": 3, "spare_count": 2},
     "five_hosts": {"scenario_class": ReplacementScenario, "member_count": 5, "spare_count": 2},
     "owners": {"scenario_class": OwnerScenario, "member_count": 3, "spare_count": 0},
-    "large": {"scenario_class": LargeScenario, "member_count": 3, "spare_count": 0},
 }
-# Without --variant, partitions of 5 get only the faults that hit several members.
+# Without --variant, partitions of 5 get only the faults that hit several members, and the large
+# cluster only those whose handling depends on the node count.
 DEFAULT_FAULTS = {
-    "five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes|gradually|swap|declare"
+    "five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes|gradually|swap|declare",
+    "large": "kill_node leader|kill_replicas|lose_controller|miss_map|revoke|cross_dense|kill_all",
 }
 
 

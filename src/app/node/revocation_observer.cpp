@@ -35,24 +35,44 @@ void RevocationObserver::on_map_changed() {
   publish_revocations();
 }
 
+void RevocationObserver::on_map_offered(const pb::MapOffer& offer) {
+  merge_access_state(offer.revocations(), offer.keys());
+  if (has_received_map_ && has_unpublished_changes_ && !is_isolated_) {
+    publish_revocations();
+  }
+}
+
 void RevocationObserver::on_history_changed() {
   // The first report to the new controller must have the key states, or it would enable the keys in
   // this node's files.
   merge_map();
 }
 
+void RevocationObserver::merge_access_state(const SubjectRevocations& revocations,
+                                            const pb::KeyRegistry& keys) {
+  for (const pb::SubjectRevocation& revocation : revocations) {
+    const auto [entry, is_new] = revocation_times_.try_emplace(revocation.subject());
+    if (is_new || revocation.revoked_at_unix_s() > entry->second) {
+      entry->second = std::max(entry->second, revocation.revoked_at_unix_s());
+      has_unpublished_changes_ = true;
+    }
+  }
+  for (const pb::KeyEntry& entry : keys.entries()) {
+    has_unpublished_changes_ |= !keys_.includes_entry(entry);
+    keys_.merge_entry(entry);
+  }
+}
+
 void RevocationObserver::merge_map() {
   const pb::ClusterMap& map = cluster_.get_map();
+  merge_access_state(map.revocations(), map.keys());
   unsaved_times_ = revocation_times_;
   for (const pb::SubjectRevocation& revocation : map.revocations()) {
-    if (int64_t& unix_s = revocation_times_[revocation.subject()];
-        revocation.revoked_at_unix_s() >= unix_s) {
-      unix_s = revocation.revoked_at_unix_s();
+    if (revocation.revoked_at_unix_s() >= revocation_times_.at(revocation.subject())) {
       unsaved_times_.erase(revocation.subject());
     }
   }
   const KeyRegistry saved_keys(map.keys());
-  keys_.merge(map.keys());
   unsaved_keys_.Clear();
   for (const auto& [fingerprint, entry] : keys_.get_entries()) {
     if (!saved_keys.includes_entry(entry)) {
@@ -70,8 +90,13 @@ void RevocationObserver::publish_revocations() {
       peer_keys.insert(fingerprint);
     }
   }
-  RevocationSet revocations(
-      KeyPolicy(keys_, own.role() == pb::NODE_ROLE_GATEWAY, std::move(peer_keys)));
+  // Each new set makes a router check all its viewers.
+  if (!has_unpublished_changes_ && !is_isolated_ && peer_keys == peer_keys_) {
+    return;
+  }
+  has_unpublished_changes_ = false;
+  peer_keys_ = std::move(peer_keys);
+  RevocationSet revocations(KeyPolicy(keys_, own.role() == pb::NODE_ROLE_GATEWAY, peer_keys_));
   for (const auto& [subject, unix_s] : revocation_times_) {
     revocations.revoke_subject(subject, std::chrono::sys_seconds(std::chrono::seconds(unix_s)));
   }

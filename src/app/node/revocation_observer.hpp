@@ -1,16 +1,18 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "cluster/auth/token.hpp"
 #include "cluster/cluster_client.hpp"
+#include "cluster/subject_revocations.hpp"
 
 namespace tickarena {
 
 /// Gives a TokenAuthority the revocations and key states of every cluster map that this node has
-/// had, so that no map takes one back. Reports those that the controller has lost, which then
-/// stores them again.
+/// had or was offered, so that no map takes one back. Reports those that the controller has lost,
+/// which then stores them again.
 ///
 /// The node accepts no token while it cannot know of revocations: before its first map, which any
 /// sequencer that has one provides, and after kIsolationTimeout without a responsive sequencer.
@@ -25,10 +27,12 @@ class RevocationObserver final : private ClusterObserver, private Poller {
 
  private:
   void on_map_changed() override;
+  void on_map_offered(const pb::MapOffer& offer) override;
   void on_history_changed() override;
   void add_load(pb::NodeReport& report) override;
   Instant poll() override;
 
+  void merge_access_state(const SubjectRevocations& revocations, const pb::KeyRegistry& keys);
   void merge_map();
   void publish_revocations();
 
@@ -42,6 +46,9 @@ class RevocationObserver final : private ClusterObserver, private Poller {
   /// The elements of `revocation_times_` and `keys_` that the current map lacks.
   std::map<std::string, int64_t> unsaved_times_;
   pb::KeyRegistry unsaved_keys_;
+  /// The fingerprints that other nodes have loaded, as last published.
+  std::set<uint64_t> peer_keys_;
+  bool has_unpublished_changes_ = true;
   bool has_received_map_ = false;
   bool is_isolated_ = false;
   /// When a sequencer was last responsive, and when none was.

@@ -89,6 +89,10 @@ class TokenAuthority {
   void set_revocations(RevocationSet revocations);
   /// Never null. Also covers the tokens of keys that set_keys() has removed.
   [[nodiscard]] std::shared_ptr<const RevocationSet> get_revocations() const;
+  /// Repeats the revocation checks of verify_token(), for work that outlasts a wait.
+  [[nodiscard]] Result<void> check_credential(const Credential& credential) const {
+    return get_revocations()->check_credential(credential);
+  }
 
   /// Fails with kInvalidArgument if `claims` breaks a rule of TokenClaims, and with kUnavailable
   /// without an enabled secret key.

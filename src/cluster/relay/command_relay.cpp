@@ -142,7 +142,7 @@ bool CommandRelay::is_verified_token(const Client& client, std::string_view toke
 Result<void> CommandRelay::authenticate_client(Client& client, std::string_view token) {
   // A leader change reopens thousands of sessions at once, so a token is verified once per socket.
   if (is_verified_token(client, token)) {
-    return authority_.get_revocations()->check_credential(client.credential);
+    return authority_.check_credential(client.credential);
   }
   const Result<TokenClaims> claims =
       authorize_session(authority_, token, environment_.get_wall_time());
@@ -202,6 +202,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
     return make_error(ErrorCode::kProtocolViolation, "sequence={} does not exceed {}",
                       command.sequence, client.last_sequence);
   }
+  TICKARENA_RETURN_IF_ERROR(authority_.check_credential(client.credential));
   client.last_sequence = command.sequence;
   if (!is_within_rate && client.open_request.is_joinable()) {
     end_epoch(client, ErrorCode::kRateLimited, kOverloadRetryDelayMs);
@@ -401,14 +402,16 @@ void CommandRelay::handle_response(Client& client, const pb::SessionClosed& clos
 
 void CommandRelay::set_leader(PartitionId partition_id, std::optional<NodeId> leader_id) {
   leader_ids_[partition_id] = leader_id;
-  for (const auto& entry : clients_) {
-    Client& client = *entry.second;
+  for (auto entry = clients_.begin(); entry != clients_.end();) {
+    Client& client = *(entry++)->second;
     if (client.phase < Phase::kAwaitingLeader ||
         get_partition_id(client.get_arena_id()) != partition_id) {
       continue;
     }
     if (client.phase == Phase::kAwaitingLeader) {
-      send_open_request(client);
+      // The leader's link may have brought revocations.
+      const Result<void> checked = authority_.check_credential(client.credential);
+      checked ? send_open_request(client) : fail_session(client, checked.error());
     } else {
       record_coverage("gateway.leader_lost");
       end_epoch(client, leader_id ? ErrorCode::kUnavailable : ErrorCode::kNoQuorum);

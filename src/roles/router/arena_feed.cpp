@@ -39,7 +39,8 @@ ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
       closed_at_(context.environment.get_time()),
       subscriptions_(arena_id, context.network, context.outbox),
       relay_(arena_id, context.network, context.outbox),
-      revocations_outdated_at_(context.environment.get_time()) {}
+      revocations_outdated_at_(context.environment.get_time()),
+      advanced_at_(revocations_outdated_at_) {}
 
 void ArenaFeed::add_loop(size_t loop_index) {
   loops_.push_back({static_cast<uint16_t>(loop_index)});
@@ -310,7 +311,9 @@ void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
 }
 
 bool ArenaFeed::awaits_revocations(Instant now) const {
-  return !are_revocations_current_ && now > revocations_outdated_at_ + kLeaderlessTimeMax;
+  // A router that was cut off notices the loss of the leader later than the end of the frames.
+  return !are_revocations_current_ &&
+         now > std::min(revocations_outdated_at_, closed_at_) + kLeaderlessTimeMax;
 }
 
 void ArenaFeed::release_frames(Instant now) {
@@ -328,6 +331,10 @@ void ArenaFeed::release_frames(Instant now) {
 }
 
 void ArenaFeed::advance(Instant now) {
+  if (now > std::exchange(advanced_at_, now) + kLeaderlessTimeMax) {
+    // The process was paused, so the link to the leader may have ended unnoticed.
+    watch();
+  }
   if (!awaits_revocations(now)) {
     release_frames(now);
   } else if (verifier_.has_matched_frames() && !logged_replicas_.empty()) {

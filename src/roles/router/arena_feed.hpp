@@ -165,6 +165,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   bool are_revocations_current_ = false;
   /// While they are not current: since when. The answer to an earlier watch could be outdated.
   Instant revocations_outdated_at_;
+  Instant advanced_at_;
   /// When the newest answered watch was sent.
   Instant confirmed_at_ = Instant::min();
   std::optional<GenerationConfirmation> generation_confirmation_;

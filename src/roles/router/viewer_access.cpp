@@ -42,6 +42,23 @@ void ViewerAccess::apply_revocations(const std::vector<FeedUpdate>& updates) {
   }
 }
 
+void ViewerAccess::apply_cluster_revocations(std::shared_ptr<const RevocationSet> revocations) {
+  if (revocations == cluster_revocations_) {
+    return;
+  }
+  cluster_revocations_ = std::move(revocations);
+  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
+    const Viewer& viewer = (entry++)->second;
+    if (viewer.audience == nullptr) {
+      continue;
+    }
+    if (const Result<void> checked = cluster_revocations_->check_credential(viewer.credential);
+        !checked) {
+      fail_viewer_(viewer.stream_id, checked.error());
+    }
+  }
+}
+
 Result<void> ViewerAccess::check_arena_revocations(Viewer& viewer) {
   Audience& audience = *viewer.audience;
   const Result<bool> admitted = is_admitted(viewer);
@@ -110,8 +127,8 @@ Result<void> ViewerAccess::check_resume_position(const Viewer& viewer) {
   return check_abandoned_tick(viewer);
 }
 
-Result<void> ViewerAccess::check_token(const Viewer& viewer, const RevocationSet& revocations,
-                                       Instant now, std::chrono::sys_seconds wall_time) {
+Result<void> ViewerAccess::check_token(const Viewer& viewer, Instant now,
+                                       std::chrono::sys_seconds wall_time) {
   if (viewer.awaits_link_check && now >= viewer.subscribed_at + kLinkCheckTimeout) {
     return make_error(ErrorCode::kUnavailable, "no leader has confirmed link_id={} within {} s",
                       viewer.credential.link_id, kLinkCheckTimeout / 1s);
@@ -120,7 +137,7 @@ Result<void> ViewerAccess::check_token(const Viewer& viewer, const RevocationSet
     return make_error(ErrorCode::kTokenExpired, "the token expired at Unix time {}",
                       viewer.token_expires_at.time_since_epoch().count());
   }
-  return revocations.check_credential(viewer.credential);
+  return {};
 }
 
 }  // namespace tickarena

@@ -23,6 +23,8 @@ class ViewerAccess {
 
   /// Precedes the other updates, so that a revoked viewer gets none of their frames.
   void apply_revocations(const std::vector<FeedUpdate>& updates);
+  /// The same for subjects and keys. It visits the viewers only if `revocations` is a new set.
+  void apply_cluster_revocations(std::shared_ptr<const RevocationSet> revocations);
   void confirm_generation(Audience& audience, const GenerationConfirmation& confirmation);
 
   /// Fails if the viewer's arena has revoked it. Otherwise updates Viewer::awaits_link_check.
@@ -30,9 +32,8 @@ class ViewerAccess {
   /// Fails if `viewer` resumed from a tick that a rollback abandoned. If the leader has yet to
   /// confirm that, confirm_generation() closes the viewer.
   Result<void> check_resume_position(const Viewer& viewer);
-  /// The periodic check. Also fails if no leader has confirmed the viewer's link in time.
-  [[nodiscard]] static Result<void> check_token(const Viewer& viewer,
-                                                const RevocationSet& revocations, Instant now,
+  /// Fails if the token has expired, or no leader has confirmed the viewer's link in time.
+  [[nodiscard]] static Result<void> check_token(const Viewer& viewer, Instant now,
                                                 std::chrono::sys_seconds wall_time);
 
  private:
@@ -45,6 +46,7 @@ class ViewerAccess {
   FanOut& fan_out_;
   std::function<void(const FeedRequest&)> send_request_;
   std::function<void(StreamId, const Error&)> fail_viewer_;
+  std::shared_ptr<const RevocationSet> cluster_revocations_;
 };
 
 }  // namespace tickarena

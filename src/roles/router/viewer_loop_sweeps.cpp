@@ -62,7 +62,7 @@ void ViewerLoop::sweep_viewers(Instant now) {
   if (quota_.is_late(now)) {
     close_standbys(kStandbyClosesPerSweepMax);
   }
-  const std::shared_ptr<const RevocationSet> revocations = token_authority_.get_revocations();
+  access_.apply_cluster_revocations(token_authority_.get_revocations());
   for (auto& [arena_id, audience] : audiences_) {
     audience.presence.clear();
   }
@@ -76,9 +76,8 @@ void ViewerLoop::sweep_viewers(Instant now) {
     record_presence(viewer, now);
     handover_.consider_viewer(viewer, now);
     if (const Result<void> result = check_timeouts(viewer, now).and_then([&] {
-          return viewer.audience == nullptr
-                     ? Result<void>()
-                     : ViewerAccess::check_token(viewer, *revocations, now, wall_time);
+          return viewer.audience == nullptr ? Result<void>()
+                                            : ViewerAccess::check_token(viewer, now, wall_time);
         });
         !result) {
       fail_viewer(viewer.stream_id, result.error());

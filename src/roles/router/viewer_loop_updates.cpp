@@ -17,6 +17,7 @@ constexpr size_t kPrefetchedUpdateCountMax = 32;
 void ViewerLoop::apply_updates(std::vector<FeedUpdate>& updates, Instant posted_at) {
   const Instant now = environment_.get_time();
   updates_late_until_ = now - posted_at > kTickPeriod ? now + 2 * kTickPeriod : now;
+  access_.apply_cluster_revocations(token_authority_.get_revocations());
   access_.apply_revocations(updates);
   for (std::span remaining(updates); !remaining.empty();) {
     const std::span batch = remaining.first(std::min(remaining.size(), kPrefetchedUpdateCountMax));

@@ -222,6 +222,7 @@ class Cluster(ExistingCluster):
     def delay_links(self, sources, destinations, delay_s):
         """Delays one direction. A `delay_s` of None blocks it, and 0 restores it."""
         self.delays.update({(a, b): delay_s for a in sources for b in destinations})
+        self.delays = {route: delay for route, delay in self.delays.items() if delay != 0}
         self.call_relay("set_delays", [(*route, delay) for route, delay in self.delays.items()])
 
     def partition_nodes(self, side, other_side=None, delay_s=None):

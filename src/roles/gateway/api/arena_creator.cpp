@@ -41,8 +41,11 @@ void ArenaCreator::look_up_key(const CreationPointer& creation) {
   query.add_key_hashes(hash_creation_key(creation->idempotency_key));
   directory_.find_arenas(
       query, {.awaits_release = true}, [=, this](const Result<pb::ArenaReport>& report) {
-        if (!report) {
-          creation->callback(tl::unexpected(report.error()));
+        if (const Result<void> checked = report.and_then([&](const auto& /*report*/) {
+              return authority_.check_credential(make_credential(creation->caller));
+            });
+            !checked) {
+          creation->callback(tl::unexpected(checked.error()));
           return;
         }
         // A restore adds a prefix to the key, so an unfinished arena with this key is an import.
@@ -101,6 +104,13 @@ void ArenaCreator::issue_ticket(const CreationPointer& creation) {
 }
 
 void ArenaCreator::reserve_id(const CreationPointer& creation, const pb::Ticket& ticket) {
+  // A gateway that was cut off has learned of revocations while it waited for the ticket.
+  if (const Result<void> checked = authority_.check_credential(make_credential(creation->caller));
+      !checked) {
+    directory_.fence_ticket(ticket);
+    creation->callback(tl::unexpected(checked.error()));
+    return;
+  }
   pb::OwnerReservation reservation;
   reservation.mutable_entry()->set_owner(creation->caller.subject);
   reservation.mutable_entry()->set_key_hash(hash_creation_key(creation->idempotency_key));

@@ -12,9 +12,13 @@ namespace tickarena {
 /// Places new arenas on partitions, once per idempotency key and within their owners' quota.
 class ArenaCreator {
  public:
-  ArenaCreator(Environment& environment, ClusterClient& cluster, DirectoryClient& directory,
-               OwnerQuotas quotas)
-      : environment_(environment), cluster_(cluster), directory_(directory), quotas_(quotas) {}
+  ArenaCreator(Environment& environment, ClusterClient& cluster, const TokenAuthority& authority,
+               DirectoryClient& directory, OwnerQuotas quotas)
+      : environment_(environment),
+        cluster_(cluster),
+        authority_(authority),
+        directory_(directory),
+        quotas_(quotas) {}
 
   /// Fails with kOverloaded if the cluster lacks the memory for a new arena.
   [[nodiscard]] Result<void> check_capacity() const {
@@ -48,6 +52,7 @@ class ArenaCreator {
 
   Environment& environment_;
   ClusterClient& cluster_;
+  const TokenAuthority& authority_;
   DirectoryClient& directory_;
   OwnerQuotas quotas_;
   PartitionSelector partition_selector_{environment_.generate_random()};

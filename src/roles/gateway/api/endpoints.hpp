@@ -23,7 +23,7 @@ struct Endpoints {
       : requester(environment, network, cluster),
         directory(cluster, requester),
         controller(environment, cluster),
-        creator(environment, cluster, directory, quotas),
+        creator(environment, cluster, authority, directory, quotas),
         replays(environment, requester),
         verification_waiter(environment, requester),
         arenas(environment, cluster, requester, directory, controller, creator, quotas),
@@ -33,7 +33,7 @@ struct Endpoints {
         scenes(replays, verification_waiter),
         join(environment, network, cluster, authority),
         experiments(environment, requester, directory, creator, replays, verification_waiter),
-        imports(environment, cluster, requester, creator),
+        imports(environment, cluster, authority, requester, creator),
         backups(environment, cluster, requester, directory),
         tokens(environment, cluster, authority, access, controller),
         nodes(cluster, controller) {}

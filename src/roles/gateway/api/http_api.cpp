@@ -66,6 +66,21 @@ HttpResponse make_refusal(const HttpRequest& request, const Error& error) {
   return response;
 }
 
+/// Refuses `response`, or ends its streamed body, once `credential` is revoked. A gateway that was
+/// cut off learns of revocations while it waits for a leader's answer.
+Result<HttpResponse> authorize_response(const TokenAuthority& authority,
+                                        const Credential& credential, HttpResponse response) {
+  TICKARENA_RETURN_IF_ERROR(authority.check_credential(credential));
+  if (response.read_body) {
+    response.read_body = [&authority, credential, read_body = std::move(response.read_body)](
+                             ResultCallback<Bytes> callback) {
+      const Result<void> checked = authority.check_credential(credential);
+      checked ? read_body(std::move(callback)) : callback(tl::unexpected(checked.error()));
+    };
+  }
+  return response;
+}
+
 }  // namespace
 
 HttpApi::HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
@@ -151,6 +166,9 @@ Result<void> HttpApi::lease_call(Call& call) {
   call.respond = [this, request_lease = *request_lease, claims = call.claims,
                   is_read = call.route->method == "GET",
                   respond = std::move(call.respond)](Result<HttpResponse> response) mutable {
+    if (response && is_read) {
+      response = authorize_response(authority_, make_credential(claims), std::move(*response));
+    }
     Result<UsageLease> body_lease;
     if (response && is_read && !response->read_body &&
         response->body.size() > kSmallResponseBytesMax) {
@@ -182,6 +200,11 @@ void HttpApi::handle_request(StreamId stream_id, HttpRequest request, ApiCall::R
   call->respond = std::move(respond);
   if (const Result<void> leased = lease_call(*call); !leased) {
     call->respond(tl::unexpected(leased.error()));
+  } else if (call->route->role == Role::kAdmin && call->route->method != "GET") {
+    // These changes involve no earlier answer of a leader, which would have brought revocations.
+    endpoints_.controller.confirm_map([this, call](const Result<void>& confirmed) {
+      confirmed ? run_endpoint(call) : call->respond(tl::unexpected(confirmed.error()));
+    });
   } else if (call->route->scope == ApiRoute::Scope::kAccount) {
     run_endpoint(call);
   } else {
@@ -232,7 +255,7 @@ void HttpApi::load_arena(const std::shared_ptr<Call>& call) {
 void HttpApi::run_endpoint(const std::shared_ptr<Call>& call) {
   // A gateway that was cut off has learned of revocations while it waited for a leader.
   const Result<void> result =
-      authority_.get_revocations()->check_credential(make_credential(call->claims)).and_then([&] {
+      authority_.check_credential(make_credential(call->claims)).and_then([&] {
         return call->route->endpoint(endpoints_, call);
       });
   if (!result) {

@@ -63,6 +63,9 @@ Result<void> ImportEndpoint::import_experiment(const CallPointer& call) {
   ImportJob::Request request{.owner = call->claims.subject,
                              .read_file = call->request.read_body,
                              .lease = std::move(*lease)};
+  request.check_credential = [this, credential = make_credential(call->claims)] {
+    return authority_.check_credential(credential);
+  };
   request.create_arena = [this, caller = call->claims](
                              const pb::ArenaRecord& record,
                              const ResultCallback<pb::ArenaDescription>& callback) {

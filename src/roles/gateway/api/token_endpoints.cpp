@@ -29,14 +29,7 @@ Result<void> TokenEndpoints::create_token(const CallPointer& call) {
   }
   const Result<std::string> token = authority_.sign_token(*claims);
   TICKARENA_RETURN_IF_ERROR(token);
-  // The token outlives a revocation of its caller, so a gateway with an old map must not issue it.
-  controller_.confirm_map([=, this](const Result<void>& confirmed) {
-    const Result<void> authorized = confirmed.and_then([&] {
-      return authority_.get_revocations()->check_credential(make_credential(call->claims));
-    });
-    call->respond(authorized.map(
-        [&] { return api::make_token_response(*token, *claims, cluster_.get_description()); }));
-  });
+  call->respond(api::make_token_response(*token, *claims, cluster_.get_description()));
   return {};
 }
 

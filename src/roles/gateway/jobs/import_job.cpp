@@ -57,6 +57,10 @@ void ImportJob::advance() {
   if (is_step_running_ || is_finished_) {
     return;
   }
+  if (const Result<void> checked = request_.check_credential(); !checked) {
+    finish(checked);
+    return;
+  }
   const Instant now = environment_.get_time();
   if (now > deadline_) {
     finish(make_error(ErrorCode::kLimitExceeded,

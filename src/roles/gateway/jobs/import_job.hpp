@@ -18,6 +18,8 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
     std::string owner;
     BodyReader read_file;
     UsageLease lease;
+    /// Precedes every step, so that a revocation of the owner's token ends the import.
+    std::function<Result<void>()> check_credential;
     /// Creates the arena for `record`, or finds that of an earlier import.
     std::function<void(const pb::ArenaRecord& record, const ResultCallback<pb::ArenaDescription>&)>
         create_arena;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "net/http_client.hpp"
 #include "simulation/formats/command.hpp"
 
 namespace tickarena {
@@ -92,6 +93,36 @@ RecordingStudent& ClassroomCluster::add_student() {
       &client_machine.emplace<RecordingStudent>(simulation, *host_, arena_ids[0], join));
   client_machine.request_poll();
   return *students.back();
+}
+
+RecordingStudent& ClassroomCluster::connect_student(const std::string& token,
+                                                    const dst::SimulatedNode& router) {
+  auto join = call_api<JoinResponse>([&](const auto& callback) {
+    api_.join_arena(token, callback);
+    client_machine.request_poll();
+  });
+  join.router_urls = {get_client_url(router.config) + "/v1/view"};
+  auto& student = client_machine.emplace<RecordingStudent>(simulation, *host_, join.arena_id, join);
+  client_machine.request_poll();
+  return student;
+}
+
+std::shared_ptr<std::optional<HttpResponse>> ClassroomCluster::start_request(
+    const dst::SimulatedNode& gateway, const std::string& token, HttpRequest request) {
+  auto response = std::make_shared<std::optional<HttpResponse>>();
+  request.headers.push_back({"Authorization", "Bearer " + token});
+  client_machine.emplace<HttpClient>(client_environment)
+      .send_request(get_client_url(gateway.config), request, 20s,
+                    [response](const Result<HttpResponse>& result) { *response = result.value(); });
+  client_machine.request_poll();
+  return response;
+}
+
+HttpResponse ClassroomCluster::send_request(const dst::SimulatedNode& gateway,
+                                            const std::string& token, HttpRequest request) {
+  const auto response = start_request(gateway, token, std::move(request));
+  run_until([&] { return response->has_value(); });
+  return response->value();
 }
 
 void ClassroomCluster::send_commands() {

@@ -41,6 +41,15 @@ class ClassroomCluster {
 
   /// Joins the first arena, with all router URLs of the response.
   RecordingStudent& add_student();
+  /// Connects a student with `token` to one router, without the commands of the other students.
+  RecordingStudent& connect_student(const std::string& token, const dst::SimulatedNode& router);
+  /// Sends `request` with `token`, and sets the result once the response has arrived.
+  std::shared_ptr<std::optional<HttpResponse>> start_request(const dst::SimulatedNode& gateway,
+                                                             const std::string& token,
+                                                             HttpRequest request);
+  /// As start_request(), and waits for the response.
+  HttpResponse send_request(const dst::SimulatedNode& gateway, const std::string& token,
+                            HttpRequest request);
   /// Throws if `condition` is still false after `timeout`.
   void run_until(const std::function<bool()>& condition, Duration timeout = 30s);
   /// Runs for `duration`. Returns the longest time for which a student got no tick, or no

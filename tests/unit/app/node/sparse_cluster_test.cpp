@@ -5,7 +5,6 @@
 
 #include "base/coverage.hpp"
 #include "classroom_cluster.hpp"
-#include "net/http_client.hpp"
 
 namespace tickarena {
 namespace {
@@ -46,14 +45,9 @@ class SparseCluster : public testing::Test {
 
   HttpResponse send_request(const std::string& method, const std::string& target,
                             const std::string& body = {}) {
-    std::optional<Result<HttpResponse>> response;
-    const std::string token = test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
-    test_.client_machine.emplace<HttpClient>(test_.client_environment)
-        .send_request(test_.cluster.get_client_urls(NodeRole::kGateway).front(),
-                      {method, target, {{"Authorization", "Bearer " + token}}, body}, 20s,
-                      [&](Result<HttpResponse> result) { response = std::move(result); });
-    test_.run_until([&] { return response.has_value(); });
-    return response->value();
+    return test_.send_request(*select_nodes(NodeRole::kGateway).front(),
+                              test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin"),
+                              {method, target, {}, body});
   }
 
   bool do_all_nodes_have_revocation() {
@@ -194,6 +188,118 @@ TEST_F(GrowingCluster, BecomesSparseUnderLoad) {
   EXPECT_LE(test_.measure_gap_ms(20s), 100);
   EXPECT_LE(count_links(router), 24);
   EXPECT_EQ(event_counts_["sequencer.replica_disconnected"], 0);
+}
+
+/// Has one node more than a dense map allows.
+class ResizedCluster : public testing::Test {
+ protected:
+  static dst::ClusterShape make_small_shape() {
+    dst::ClusterShape shape{.gateway_count = 3};
+    shape.resources.controller_options.dense_node_count_max = 10;
+    return shape;
+  }
+
+  ResizedCluster() { test_.simulation.run_for(8s); }
+
+  [[nodiscard]] bool is_sparse() const {
+    return gateways_.front()->node->get_cluster().get_map().is_sparse();
+  }
+
+  void remove_last_gateway() {
+    ASSERT_TRUE(is_sparse());
+    const std::string token = test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+    const std::string path = fmt::format("/v1/nodes/{}", gateways_.back()->config.node_id);
+    ASSERT_EQ(test_.send_request(*gateways_[0], token, {"POST", path + "/drain"}).status, 200);
+    gateways_.back()->machine->kill_process();
+    test_.simulation.run_for(2s);
+    ASSERT_EQ(test_.send_request(*gateways_[0], token, {"DELETE", path}).status, 204);
+    test_.simulation.run_for(2s);
+    ASSERT_FALSE(is_sparse());
+  }
+
+  ClassroomCluster test_{1, make_small_shape(), 1};
+  Nodes gateways_ = test_.cluster.select_nodes(NodeRole::kGateway);
+};
+
+TEST_F(ResizedCluster, ReplacedNodeInterruptsNoClass) {
+  remove_last_gateway();
+  test_.cluster.add_node(NodeRole::kGateway);
+  EXPECT_LE(test_.measure_gap_ms(20s), 100);
+  EXPECT_TRUE(is_sparse());
+  EXPECT_EQ(test_.cluster.find_recovery_obstacle(), std::nullopt);
+}
+
+TEST_F(ResizedCluster, SequencersRejoinAfterARemoval) {
+  remove_last_gateway();
+  for (dst::SimulatedNode* sequencer : test_.cluster.select_nodes(NodeRole::kSequencer)) {
+    sequencer->machine->kill_process();
+    test_.cluster.start_node(*sequencer);
+    test_.simulation.run_for(5s);
+    ASSERT_EQ(test_.cluster.find_recovery_obstacle(), std::nullopt);
+  }
+  EXPECT_LE(test_.measure_gap_ms(1s), 100);
+}
+
+TEST_F(IdleCluster, RunningNodesJoinANewHistory) {
+  for (dst::SimulatedNode* sequencer : cluster_.select_nodes(NodeRole::kSequencer)) {
+    sequencer->machine->cut_power();
+    sequencer->machine->get_disk().restore_image({});
+  }
+  cluster_.start_all_nodes();
+  simulation_.run_for(20s);
+  const pb::ClusterMap& map =
+      cluster_.find_leader(kControllerPartitionId)->node->get_cluster().get_map();
+  EXPECT_EQ(std::ranges::count_if(map.nodes(), &pb::NodeEntry::is_alive), kNodeCount);
+  for (const dst::SimulatedNode& node : cluster_.get_nodes()) {
+    EXPECT_EQ(node.find_readiness_problem(), std::nullopt) << node.machine->get_host();
+  }
+}
+
+TEST(SparseClusterWithoutController, IdleNodesGoOnAcceptingTokens) {
+  dst::ClusterShape shape{.sequencer_count = 9, .router_count = 30, .gateway_count = 30};
+  shape.resources.controller_options.dense_node_count_max = 0;
+  ClassroomCluster test(1, shape, 0);
+  test.simulation.run_for(10s);
+  for (size_t index = 0; index < 3; ++index) {
+    test.cluster.get_nodes()[index].machine->kill_process();
+  }
+  test.simulation.run_for(RevocationObserver::kIsolationTimeout + 10s);
+  const std::string token = test.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+  for (const dst::SimulatedNode& node : test.cluster.get_nodes()) {
+    if (serves_clients(node.config.role)) {
+      EXPECT_TRUE(node.node->find_token_authority()->verify_token(token, {}))
+          << node.machine->get_host();
+    }
+  }
+}
+
+TEST(SparseClusterWithoutController, GatewaysKnowWhichPartitionsHaveALeader) {
+  dst::ClusterShape shape = make_shape(0);
+  shape.gateway_count = 12;
+  ClassroomCluster test(1, shape, 0);
+  test.simulation.run_for(10s);
+  const Nodes gateways = test.cluster.select_nodes(NodeRole::kGateway);
+  const pb::ClusterMap map = gateways[0]->node->get_cluster().get_map();
+  // The first partition's leader survives, and loses its quorum.
+  const pb::PartitionEntry& first = map.partitions(0);
+  std::set<uint32_t> killed_ids(first.desired_node_ids().begin(), first.desired_node_ids().end());
+  killed_ids.erase(first.leader_node_id());
+  killed_ids.insert({1, 2});
+  for (const uint32_t node_id : killed_ids) {
+    test.cluster.get_nodes().at(node_id - 1).machine->kill_process();
+  }
+  test.simulation.run_for(5s);
+  ASSERT_EQ(test.cluster.find_leader({first.partition_id()}), nullptr);
+  for (const pb::PartitionEntry& partition : map.partitions()) {
+    const PartitionId partition_id{partition.partition_id()};
+    const dst::SimulatedNode* leader = test.cluster.find_leader(partition_id);
+    for (const dst::SimulatedNode* gateway : gateways) {
+      EXPECT_EQ(
+          gateway->node->get_cluster().find_known_leader(partition_id).value_or(NodeId{}).value,
+          leader == nullptr ? 0 : leader->config.node_id.value)
+          << gateway->machine->get_host() << " partition_id=" << partition_id.value;
+    }
+  }
 }
 
 }  // namespace

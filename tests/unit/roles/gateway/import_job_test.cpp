@@ -29,6 +29,7 @@ class SlowImport : public testing::Test {
 
   /// The first step of the job takes `pause`.
   void run_job(ImportJob::Request request, Duration pause) {
+    request.check_credential = [] { return Result<void>(); };
     std::make_shared<ImportJob>(environment, requester, std::move(request))->start();
     machine.set_paused(true);
     simulation.run_for(pause);

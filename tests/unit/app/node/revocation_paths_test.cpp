@@ -1,0 +1,248 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "classroom_cluster.hpp"
+#include "cluster/auth/token_keys.hpp"
+#include "simulation/formats/command.hpp"
+#include "support/stream_recorder.hpp"
+
+namespace tickarena {
+namespace {
+
+using Nodes = ClassroomCluster::Nodes;
+
+constexpr std::string_view kSecondKey = "0123456789abcdef0123456789abcdef";
+constexpr const char* kSubject = "ada";
+
+/// The parameters are whether the map is sparse, and whether kSecondKey is deleted instead of
+/// kSubject being revoked.
+class RevocationPaths : public testing::TestWithParam<std::tuple<bool, bool>> {
+ protected:
+  static dst::ClusterShape make_shape() {
+    dst::ClusterShape shape{.sequencer_count = 9, .router_count = 2, .gateway_count = 24};
+    shape.resources.controller_options.partitions_per_sequencer = 1;
+    shape.resources.controller_options.dense_node_count_max = std::get<0>(GetParam()) ? 0 : 64;
+    return shape;
+  }
+
+  RevocationPaths() {
+    const std::string keys =
+        fmt::format("{}\n{}\n", test_.cluster.get_shape().resources.token_key, kSecondKey);
+    for (const dst::SimulatedNode& node : test_.cluster.get_nodes()) {
+      if (serves_clients(node.config.role)) {
+        EXPECT_TRUE(node.node->find_token_authority()->set_keys(keys, {}));
+      }
+    }
+    test_.simulation.run_for(2s);
+    change_key(pb::KEY_ACTION_ENABLE);
+    // The links of the start close.
+    test_.simulation.run_for(12s);
+  }
+
+  void change_key(pb::KeyAction action) {
+    pb::KeyChange change;
+    change.set_action(action);
+    change.set_fingerprint(compute_fingerprint(parse_key_file(kSecondKey).value().front()));
+    std::optional<Result<void>> result;
+    sequencers_[0]->node->get_cluster().send_key_change(
+        change, [&](const Result<void>& reply) { result = reply; });
+    sequencers_[0]->machine->request_poll();
+    test_.run_until([&] { return result.has_value(); });
+    EXPECT_TRUE(result.value()) << result.value().error().message;
+  }
+
+  /// Returns a token that revoke_tokens() ends.
+  [[nodiscard]] std::string sign_token(Role role, std::optional<ArenaId> arena_id = {}) const {
+    return TokenAuthority::create(kSecondKey, sequencers_[0]->config.cluster.id)
+        .value()
+        .sign_token({role, arena_id, kSubject, test_.client_environment.get_wall_time() + 1h})
+        .value();
+  }
+
+  HttpResponse send_admin_request(HttpRequest request) {
+    return test_.send_request(*gateways_[0],
+                              test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin"),
+                              std::move(request));
+  }
+
+  void revoke_tokens() {
+    if (std::get<1>(GetParam())) {
+      change_key(pb::KEY_ACTION_DELETE);
+    } else {
+      const Bytes body = fmt::format(R"({{"subject": "{}"}})", kSubject);
+      EXPECT_EQ(send_admin_request({"POST", "/v1/revocations", {}, body}).status, 201);
+    }
+  }
+
+  void set_cut(const Nodes& nodes, const Nodes& peers, bool is_cut) {
+    test_.set_blocked(nodes, peers, is_cut);
+    test_.set_blocked(peers, nodes, is_cut);
+  }
+
+  ClassroomCluster test_{1, make_shape(), 1};
+  Nodes sequencers_ = test_.cluster.select_nodes(NodeRole::kSequencer);
+  Nodes hosts_{sequencers_.begin(), sequencers_.begin() + 3};
+  Nodes other_sequencers_{sequencers_.begin() + 3, sequencers_.end()};
+  Nodes gateways_ = test_.cluster.select_nodes(NodeRole::kGateway);
+};
+
+TEST_P(RevocationPaths, RequestsThatWaitAtAReconnectingGatewayAreRefused) {
+  const std::string teacher = sign_token(Role::kTeacher);
+  const std::string admin = sign_token(Role::kAdmin);
+  const HttpRequest creation{"POST", "/v1/arenas", {}, R"({"name": "arena", "scene": {}})"};
+  const HttpResponse created = test_.send_request(*gateways_[0], teacher, creation);
+  ASSERT_EQ(created.status, 201) << created.body;
+  const uint64_t arena_id = nlohmann::json::parse(created.body).at("id");
+  const std::string path = fmt::format("/v1/arenas/{}", arena_id);
+  const std::vector<std::pair<std::string, HttpRequest>> requests = {
+      {teacher, {"POST", path + "/join"}},
+      {teacher, {"POST", path + "/links", {}, R"({"role": "teacher"})"}},
+      {teacher, {"DELETE", path}},
+      {teacher, {"GET", "/v1/arenas"}},
+      {teacher, creation},
+      {admin, {"GET", fmt::format("/v1/backup/data?arena_id={}", arena_id)}},
+      {admin, {"POST", "/v1/restore/reservation?partition_id=1&serial_number=9"}},
+      {admin,
+       {"POST",
+        "/v1/tokens",
+        {},
+        fmt::format(R"({{"role": "teacher", "arena_id": {}}})", arena_id)}},
+      {admin, {"POST", "/v1/revocations", {}, R"({"subject": "admin"})"}},
+      {admin, {"POST", "/v1/nodes/10/drain"}}};
+  const Nodes cut_gateways(gateways_.begin() + 1, gateways_.end());
+  set_cut(cut_gateways, sequencers_, true);
+  revoke_tokens();
+  test_.simulation.run_for(7s);
+  std::vector<std::shared_ptr<std::optional<HttpResponse>>> responses;
+  responses.reserve(requests.size());
+  for (size_t index = 0; index < requests.size(); ++index) {
+    responses.push_back(
+        test_.start_request(*cut_gateways[index], requests[index].first, requests[index].second));
+  }
+  test_.simulation.run_for(200ms);
+  set_cut(cut_gateways, other_sequencers_, false);
+  test_.simulation.run_for(3s);
+  set_cut(cut_gateways, hosts_, false);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    test_.run_until([&] { return responses[index]->has_value(); });
+    EXPECT_EQ(responses[index]->value().status, 401)
+        << requests[index].second.method << ' ' << requests[index].second.target;
+  }
+  const HttpResponse list = send_admin_request({"GET", "/v1/arenas"});
+  ASSERT_EQ(list.status, 200);
+  EXPECT_EQ(nlohmann::json::parse(list.body).at("arenas").size(), 2);
+  EXPECT_EQ(send_admin_request({"GET", path}).status, 200);
+  EXPECT_THAT(send_admin_request({"GET", "/v1/nodes/10/drain"}).body,
+              testing::HasSubstr("in_service"));
+}
+
+TEST_P(RevocationPaths, IdleGatewaysThatAreCutFromTheControllerLearnOfIt) {
+  const Nodes cut_gateways(gateways_.begin() + 1, gateways_.end());
+  set_cut(cut_gateways, hosts_, true);
+  test_.simulation.run_for(5s);
+  revoke_tokens();
+  test_.simulation.run_for(3s);
+  for (const dst::SimulatedNode* gateway : cut_gateways) {
+    EXPECT_FALSE(gateway->node->find_token_authority()->verify_token(
+        sign_token(Role::kTeacher), test_.client_environment.get_wall_time()))
+        << gateway->machine->get_host();
+  }
+}
+
+TEST_P(RevocationPaths, ImportInProgressEnds) {
+  const std::string path = fmt::format("/v1/arenas/{}/experiments", test_.arena_ids[0]);
+  ASSERT_EQ(send_admin_request({"POST", path, {}, R"({"name": "run"})"}).status, 201);
+  const Bytes file = send_admin_request({"GET", path + "/1/file"}).body;
+  auto& client = test_.client_machine.emplace<StreamRecorder>(test_.client_environment);
+  const StreamId stream_id = client.connect(gateways_[1]->config.client.listen_address);
+  client.send(
+      stream_id,
+      fmt::format("POST /v1/experiments HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {}\r\n"
+                  "Content-Length: {}\r\n\r\n{}",
+                  sign_token(Role::kTeacher), file.size(), file.substr(0, file.size() - 1)));
+  test_.simulation.run_for(1s);
+  const Bytes& response = client.get_stream(stream_id).received;
+  ASSERT_EQ(response, "");
+  revoke_tokens();
+  test_.simulation.run_for(1s);
+  client.send(stream_id, file.substr(file.size() - 1));
+  test_.run_until([&] { return !response.empty(); });
+  EXPECT_THAT(response, testing::StartsWith("HTTP/1.1 401"));
+  const HttpResponse list = send_admin_request({"GET", "/v1/arenas"});
+  EXPECT_EQ(nlohmann::json::parse(list.body).at("arenas").size(), 1);
+}
+
+/// A student of a router whose outage overlaps the revocation.
+class RevokedStudent : public RevocationPaths {
+ protected:
+  RevokedStudent() {
+    test_.run_until(
+        [&] { return !student_.updates.empty() && !student_.acknowledgement_times.empty(); });
+    test_.simulation.run_for(8s);
+  }
+
+  /// `end_outage` runs `delay` after the revocation.
+  void expect_no_service_after_outage(Duration delay, const Task& end_outage) {
+    revoke_tokens();
+    test_.simulation.run_for(delay - 1s);
+    // The student of the other router has seen the newest tick.
+    const Tick revoked_tick = test_.students.front()->updates.back().header.tick;
+    const size_t acknowledged_count = student_.acknowledgement_times.size();
+    test_.simulation.run_for(1s);
+    end_outage();
+    for (int count = 0; count < 50 && student_.client.submit_command(world::encode_command(
+                                          world::ForceCommand{.duration_ticks = 3}));
+         ++count) {
+      test_.client_machine.request_poll();
+      test_.simulation.run_for(40ms);
+    }
+    test_.run_until(
+        [&] { return student_.client.get_view_status() == client::ViewStatus::kFailed; });
+    EXPECT_LE(student_.updates.back().header.tick.value, revoked_tick.value);
+    EXPECT_EQ(student_.acknowledgement_times.size(), acknowledged_count);
+  }
+
+  dst::SimulatedNode* router_ = test_.cluster.select_nodes(NodeRole::kRouter).back();
+  Nodes simulators_ = test_.cluster.select_nodes(NodeRole::kSimulator);
+  RecordingStudent& student_ =
+      test_.connect_student(sign_token(Role::kStudent, test_.arena_ids[0]), *router_);
+};
+
+TEST_P(RevokedStudent, GetsNothingFromARouterThatWasCutOff) {
+  set_cut({router_}, sequencers_, true);
+  set_cut({router_}, simulators_, true);
+  expect_no_service_after_outage(4s, [&] {
+    set_cut({router_}, simulators_, false);
+    set_cut({router_}, other_sequencers_, false);
+  });
+}
+
+TEST_P(RevokedStudent, GetsNothingFromARouterThatWasPaused) {
+  router_->machine->set_paused(true);
+  expect_no_service_after_outage(4s, [&] {
+    set_cut({router_}, sequencers_, true);
+    router_->machine->set_paused(false);
+    test_.simulation.run_for(700ms);
+    set_cut({router_}, sequencers_, false);
+  });
+}
+
+TEST_P(RevokedStudent, GetsNoFramesFromARouterWithoutItsLeader) {
+  set_cut({router_}, sequencers_, true);
+  expect_no_service_after_outage(4500ms, [&] { set_cut({router_}, sequencers_, false); });
+}
+
+std::string name_parameters(const testing::TestParamInfo<std::tuple<bool, bool>>& info) {
+  return fmt::format("{}{}", std::get<0>(info.param) ? "Sparse" : "Dense",
+                     std::get<1>(info.param) ? "Key" : "Subject");
+}
+
+INSTANTIATE_TEST_SUITE_P(, RevocationPaths, testing::Combine(testing::Bool(), testing::Bool()),
+                         name_parameters);
+INSTANTIATE_TEST_SUITE_P(, RevokedStudent, testing::Combine(testing::Bool(), testing::Bool()),
+                         name_parameters);
+
+}  // namespace
+}  // namespace tickarena
