@@ -18,6 +18,10 @@ network, and the eight ticks that flow control lets a slow arena lag. Also, a le
 **Rejected.** The minimum wait in an interval, as in CoDel: a light job often passes heavy ones at once, also in overload. One flag per sequencer for any failed link:
 the end of a lease closes a link too, so idle arenas of a large cluster would always have stayed awake for a minute.
 
+**Measured.** On one busy machine, one run each: the longest gap around a cut of 15 s fell from 42-59 to 16.3 s, and the new class under jitter had 814 instead of 0 commands saved.
+`class_surge` with TLS on 32 idle cores, in three alternating runs: the running classes had a p99 of 20.2-23.9 ms before and 20.0-20.7 ms after, and no refusal. The arriving
+ones had 91,000-99,000 and 90,000-96,000 commands saved.
+
 **Tests.** `AdmissionOrder.CongestionNeitherDelaysNorShedsArenasThatFit`, `CutOffClass.*` and `Congestion.*`.
 
 **Cost.** An idle arena keeps its replicas for up to 55 s longer after such a timeout.

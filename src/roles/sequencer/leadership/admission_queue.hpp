@@ -12,7 +12,7 @@ namespace tickarena {
 class AdmissionTicket : public boost::intrusive::list_base_hook<
                             boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  /// Returns true while the arena must neither wake nor close a tick.
+  /// Returns true while the arena must not wake, or must hibernate.
   [[nodiscard]] bool is_waiting() const { return waiting_since_ != kNever; }
   [[nodiscard]] Instant get_waiting_since() const { return waiting_since_; }
   /// A replica steps on one thread, which bounds its cost.

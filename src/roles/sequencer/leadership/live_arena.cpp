@@ -202,10 +202,11 @@ void LiveArena::supervise(Instant now) {
     suspension.set_closes_scheduled_ticks(true);
     suspension.set_suspension_count(arena_.suspension_count() + 1);
     pending_change_ = PendingChange::kStop;
-  } else if (is_ready_to_hibernate() && get_verified_tick(arena_) == closed_tick_) {
+  } else if ((is_ready_to_hibernate() || is_shed()) && get_verified_tick(arena_) == closed_tick_) {
     record_coverage("sequencer.hibernation");
+    const Duration tick_cost = is_shed() ? std::max(mean_tick_cost_, tick_cost_) : mean_tick_cost_;
     context_.add_record(arena_id).mutable_hibernation()->set_tick_cost_us(
-        static_cast<uint32_t>(mean_tick_cost_ / 1us));
+        static_cast<uint32_t>(tick_cost / 1us));
     pending_change_ = PendingChange::kStop;
   } else if (std::optional<pb::ReplicaChange> change = supervisor_.plan_change(
                  arena_.is_awake() ? tick_cost_ : get_expected_tick_cost(arena_), now)) {
@@ -238,8 +239,12 @@ bool LiveArena::is_ready_to_hibernate() const {
           closed_tick_.value >= hibernation_tick_.value + kFinalCheckpointTickCountMax);
 }
 
+bool LiveArena::is_shed() const {
+  return admission_.is_waiting() && arena_.scheduled_ticks().empty();
+}
+
 bool LiveArena::is_held(Instant now) const {
-  return !arena_.is_awake() || admission_.is_waiting() ||
+  return !arena_.is_awake() || is_shed() ||
          get_committed_tick(arena_).value >=
              verifier_.get_verified_tick().value + kUnverifiedTickCountMax ||
          router_backlogs_.should_hold_tick(watcher_ids_, closed_tick_, now);
@@ -266,6 +271,9 @@ void LiveArena::close_tick(pb::ArenaUpdate& update, ProposedCommands& commands) 
       update.set_engine_version(version);
     }
   }
+  if (admission_.is_waiting()) {
+    return;
+  }
   const int previous_count = commands.size();
   sessions_.take_commands(closed_tick_, commands);
   update.set_command_count(commands.size() - previous_count);
@@ -291,7 +299,9 @@ void LiveArena::on_replicas_changed() {
     // The replicated sessions are gone, including any that opened while the record was in flight.
     sessions_.close_all(
         {ErrorCode::kUnavailable, fmt::format("arena_id={} stopped ticking", arena_.arena_id())});
-    admission_.release();
+    if (!admission_.is_waiting() || arena_.is_suspended()) {
+      admission_.release();
+    }
     has_started_ = false;
     is_idle_ = false;
     hibernation_tick_ = {};

@@ -90,6 +90,9 @@ class LiveArena {
   [[nodiscard]] bool is_waiting_for_capacity() const;
   [[nodiscard]] bool is_unused() const;
   [[nodiscard]] bool is_ready_to_hibernate() const;
+  /// An awake arena whose admission was taken back runs only to its last scheduled command. Then it
+  /// is shed: it hibernates, and keeps its position in the queue.
+  [[nodiscard]] bool is_shed() const;
   [[nodiscard]] bool is_held(Instant now) const;
   void close_tick(pb::ArenaUpdate& update, ProposedCommands& commands);
   void update_overload(bool was_held);

@@ -72,6 +72,14 @@ void FakeSimulator::add_load(pb::NodeReport& report) {
   }
   load.set_core_count(1);
   load.set_busy_core_count(load.replica_core_count());
+  if (direct_load) {
+    pb::SimulatorMessage message;
+    *message.mutable_load() = *direct_load;
+    *message.mutable_load()->mutable_node_load() = load;
+    for (const auto& [arena_id, replica] : replicas) {
+      network_.send(replica.leader_id, Channel::kReplica, message);
+    }
+  }
 }
 
 void FakeSimulator::handle_tick(const pb::CommittedTick& tick) {

@@ -51,6 +51,8 @@ class FakeSimulator final : public ClusterObserver, private PeerHandler {
   [[nodiscard]] Duration get_tick_cost(ArenaId arena_id) const {
     return tick_costs.contains(arena_id) ? tick_costs.at(arena_id) : tick_cost;
   }
+  /// Sent to the leaders of the replicas with each report, if set.
+  std::optional<pb::SimulatorLoad> direct_load;
   /// Reported for these arenas. Others have one body.
   std::map<ArenaId, uint32_t> body_counts;
   /// Reports that no scene loads.
