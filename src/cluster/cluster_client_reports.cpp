@@ -53,7 +53,10 @@ void ClusterClient::send_report(Instant now) {
         "node.data_directory is of another cluster history, such as from before a restore; start "
         "the node on its own directory or an empty one");
   }
-  report.set_is_idle(network_.is_idle() && description_.role() != pb::NODE_ROLE_SEQUENCER);
+  // A controller of release 0.4.0 expects every report.
+  report.set_is_idle(network_.is_idle() && description_.role() != pb::NODE_ROLE_SEQUENCER &&
+                     controller_id &&
+                     network_.get_version(*controller_id) >= kSecondClusterVersion);
   const bool omits_report = can_omit_report_ && report.is_idle() && !is_stopping_ &&
                             report.load().problem() == load_.problem() &&
                             report.revocations().empty() && report.requested_partition_count() == 0;

@@ -17,6 +17,14 @@ void ClusterClient::send_node_request(NodeId node_id, pb::NodeAction action,
 
 void ClusterClient::send_controller_replacement(NodeId node_id, NodeId replacement_id,
                                                 NodeRequestCallback callback) {
+  // Release 0.4.0 would go on using its configured hosts, and drop the list from its snapshots.
+  if (version_ < kSecondClusterVersion) {
+    callback(make_error(ErrorCode::kUnsupportedVersion,
+                        "replacing a host of the controller needs cluster_version={}, and the "
+                        "cluster has {}; upgrade all nodes, and run `tickarena finalize-upgrade`",
+                        kSecondClusterVersion, version_));
+    return;
+  }
   pb::ControllerMessage message;
   pb::NodeRequest& request = *message.mutable_node_request();
   request.set_node_id(node_id.value);

@@ -97,7 +97,8 @@ void revoke_owner_during_cut(Harness& harness, AdminClient& admin, AdminClient& 
               {"POST", "/v1/arenas", R"({"name": "arena", "scene": {}})"},
               {"DELETE", path, ""}})) {
       owner.send_request(
-          method, target, body, [&harness, request = fmt::format("{} {}", method, target)](const auto& response) {
+          method, target, body,
+          [&harness, request = fmt::format("{} {}", method, target)](const auto& response) {
             if (response) {
               harness.violations.push_back({"map", "a revoked teacher was served " + request});
             } else if (response.error().code == ErrorCode::kTokenRevoked) {

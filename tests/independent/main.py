@@ -29,7 +29,7 @@ from harness.object_store import StoreScenario
 from harness.overload import OverloadScenario
 from harness.owners import OwnerScenario
 from harness.power_loss import PowerLossScenario
-from harness.rolling_upgrade import UpgradeScenario
+from harness.rolling_upgrade import LargeUpgradeScenario, UpgradeScenario
 from harness.scenario import FaultScenario, Scenario, run_scenario
 from record import Record
 
@@ -51,6 +51,7 @@ VARIANTS = {
 EXTRA_VARIANTS = {
     "store": {"scenario_class": StoreScenario, "member_count": 3, "spare_count": 0},
     "upgrade": {"scenario_class": UpgradeScenario, "member_count": 3, "spare_count": 1},
+    "large_upgrade": {"scenario_class": LargeUpgradeScenario, "member_count": 3, "spare_count": 0},
     "hosts": {"scenario_class": ReplacementScenario, "member_count": 3, "spare_count": 2},
     "five_hosts": {"scenario_class": ReplacementScenario, "member_count": 5, "spare_count": 2},
     "owners": {"scenario_class": OwnerScenario, "member_count": 3, "spare_count": 0},
@@ -75,6 +76,7 @@ def parse_options():
     add_option("--suite-faults", action="store_true", help="the faults of a run without --variant")
     add_option("--list", action="version", version=" ".join(VARIANTS), help="print the variants")
     add_option("--binary", type=Path, default=DEFAULT_BINARY, help="the tickarena executable")
+    add_option("--earlier-binary", type=Path, help="the executable from which an upgrade starts")
     add_option("--keep-files", action="store_true", help="keep logs and record of a passing run")
     add_option = parser.add_argument_group(
         "an existing cluster, without injected faults"
@@ -95,6 +97,7 @@ def run_cluster(directory, record, options):
         return
     sizes = options.member_count, options.spare_count
     with options.scenario_class.cluster_class(options.binary, directory, *sizes) as cluster:
+        cluster.earlier_binary = options.earlier_binary
         asyncio.run(run_scenario(cluster, record, options))
     record.add_expectation("crash", "(node id, exit code)", [], cluster.unexpected_exits)
 

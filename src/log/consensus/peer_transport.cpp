@@ -77,7 +77,7 @@ void PeerTransport::send(NodeId node_id, pb::RaftMessage&& message, Lane lane) {
     pb::RaftBatch batch;
     *batch.add_messages() = std::move(message);
     // It may arrive after later batches of the live lane, so it must not shorten the timeout.
-    batch.set_is_idle(is_sparse_);
+    batch.set_is_idle(allows_idling(node_id));
     send_batch(node_id, batch, lane);
     return;
   }
@@ -131,8 +131,9 @@ Instant PeerTransport::flush(bool is_available) {
   const bool has_changed_status = std::exchange(has_changed_status_, false);
   const Duration idle_interval = kIdleHeartbeatFactor * options_.heartbeat_interval;
   for (auto& [node_id, outbox] : outboxes_) {
-    const bool is_idle = is_sparse_ && (now >= outbox.entry_time + kIdleDelay ||
-                                        outbox.entry_message_count <= kIdleEntryMessageCountMax);
+    const bool is_idle =
+        allows_idling(node_id) && (now >= outbox.entry_time + kIdleDelay ||
+                                   outbox.entry_message_count <= kIdleEntryMessageCountMax);
     const bool stays_idle = is_idle && outbox.is_idle && !has_changed_status;
     if (has_changed || outbox.batch.messages_size() > 0 ||
         now >= outbox.send_time + (stays_idle ? idle_interval : options_.heartbeat_interval)) {

@@ -66,6 +66,10 @@ class PeerTransport final : public RaftContext {
     has_changed_status_ |= std::exchange(field, value) != value;
   }
 
+  /// Release 0.4.0 ignores RaftBatch.is_idle, and would take rarer heartbeats for a failure.
+  [[nodiscard]] bool allows_idling(NodeId node_id) const {
+    return is_sparse_ && network_.get_version(node_id) != kFirstClusterVersion;
+  }
   Outbox& watch_peer(NodeId node_id);
   void record_entries(const pb::RaftMessage& message, Outbox& outbox) const;
   void send_batch(NodeId node_id, pb::RaftBatch& batch, Lane lane);

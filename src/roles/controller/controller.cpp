@@ -573,7 +573,9 @@ void Controller::add_planned_partitions(Instant now, pb::ControllerUpdate& updat
   if (defers_first_partitions(input, now)) {
     return;
   }
-  const bool is_first = partitions_.empty() && input.existing_partition_count == 0 &&
+  // A leader of release 0.4.0 would not clear the flag of a partition that turns out to have data.
+  const bool is_first = version_ >= kSecondClusterVersion && partitions_.empty() &&
+                        input.existing_partition_count == 0 &&
                         get_generation(leadership_->term) == 0;
   if (input.allows_rebalancing) {
     leadership_->next_rebalance_time = now + options_.rebalance_interval;

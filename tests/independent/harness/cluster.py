@@ -67,6 +67,8 @@ class Cluster(ExistingCluster):
     replaced_node_ids = {}
     # Without the relay, no link can be delayed or cut.
     has_relayed_links = True
+    # The executable of another release, for a subclass that upgrades from it.
+    earlier_binary = None
 
     def __init__(self, binary, directory, member_count, spare_count=0):
         """`spare_count` is the number of sequencers, and of simulators, that can be drained."""

@@ -1,16 +1,19 @@
 """The rolling upgrade of docs/upgrading.md, with a fault in each step.
 
-The two releases are those of tests/cluster/release_node, which differ in formats and engine.
+The older release is the executable of --earlier-binary. By default it is this build with only the
+previous cluster version, from tests/cluster/release_node.
 """
 
 import signal
 import time
 
-from harness import disks, scores
+from harness import disks
 from harness.backups import MaintenanceScenario
 from harness.cluster import Cluster
 from harness.faults import name_calls
+from harness.large_cluster import LargeCluster, LargeFaults
 from harness.maintenance import MaintenanceFaults
+from harness.scenario import FaultScenario
 
 
 class UpgradeCluster(Cluster):
@@ -20,7 +23,15 @@ class UpgradeCluster(Cluster):
         return super().__enter__()
 
     def get_node_executable(self, node_id):
-        return [self.binary.with_name("tickarena-release-node"), self.releases[node_id]]
+        if self.releases[node_id] == "newer":
+            return [self.binary]
+        if self.earlier_binary:
+            return [self.earlier_binary]
+        return [self.binary.with_name("tickarena-release-node"), "older"]
+
+
+class LargeUpgradeCluster(UpgradeCluster, LargeCluster):
+    pass
 
 
 class UpgradeFaults(MaintenanceFaults):
@@ -85,9 +96,6 @@ class UpgradeFaults(MaintenanceFaults):
 
         await attempt
         await self.observer.wait_until_resolved("maintenance", "finalization", find_refusal)
-        # The older release's engine has no matches.
-        await self.observer.wait_for_repair()
-        await scores.start_match(self.observer.workload)
 
     async def start_older_release(self):
         """A sequencer refuses its directory, and a node of another role is not admitted."""
@@ -110,7 +118,17 @@ class UpgradeFaults(MaintenanceFaults):
         cluster.releases.update(dict.fromkeys(node_ids, "newer"))
 
 
+class LargeUpgradeFaults(UpgradeFaults, LargeFaults):
+    def list_faults(self):
+        calls = [(self.roll_nodes, "newer", 0.5), (self.lose_controller, "kill")]
+        calls += [(self.roll_nodes, "older", 1), (self.roll_nodes, "newer", 1)]
+        return name_calls(calls + [(self.finalize_upgrade,), (self.revoke_during_pause,)])
+
+
+class LargeUpgradeScenario(FaultScenario):
+    cluster_class, faults_class = LargeUpgradeCluster, LargeUpgradeFaults
+
+
 class UpgradeScenario(MaintenanceScenario):
     cluster_class, faults_class = UpgradeCluster, UpgradeFaults
-    starts_match = False
     required_events = ("redirect to a router",)

@@ -36,8 +36,6 @@ class Scenario:
 
     selected_checks = None
     slow_events = SLOW_EVENTS
-    # False if a fault starts the match later.
-    starts_match = True
 
     def __init__(self, cluster, record, task_group, options):
         self.cluster, self.record, self.options = cluster, record, options
@@ -58,8 +56,7 @@ class Scenario:
         workload.managed_arena_id = managed_id
         await workload.start_class(busy_id, self.options.students)
         await workload.start_class(quiet_id, 2)
-        if self.starts_match:
-            await scores.start_match(workload)
+        await scores.start_match(workload)
         self.program_editor = ProgramEditor(workload, quiet_id)
         await self.program_editor.start_editing()
         for _ in range(2):

@@ -6,7 +6,6 @@
 #include "classroom_cluster.hpp"
 #include "cluster/cluster_health.hpp"
 #include "history/records/arena_blobs.hpp"
-#include "net/http_client.hpp"
 #include "support/test_releases.hpp"
 #include "world_support/match_scene.hpp"
 
@@ -26,14 +25,9 @@ dst::ClusterShape make_older_shape() {
 
 HttpResponse send_admin_request(ClassroomCluster& test, const std::string& method,
                                 const std::string& target, const Bytes& body = {}) {
-  std::optional<Result<HttpResponse>> response;
-  const std::string token = test.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
-  test.client_machine.emplace<HttpClient>(test.client_environment)
-      .send_request(test.cluster.get_client_urls(NodeRole::kGateway).front(),
-                    {method, target, {{"Authorization", "Bearer " + token}}, body}, 20s,
-                    [&](Result<HttpResponse> result) { response = std::move(result); });
-  test.run_until([&] { return response.has_value(); });
-  return response->value();
+  return test.send_request(*test.cluster.select_nodes(NodeRole::kGateway).front(),
+                           test.cluster.sign_token(Role::kAdmin, std::nullopt, "admin"),
+                           {method, target, {}, body});
 }
 
 constexpr const char* kRestoreTarget = "/v1/restore/record?partition_id=1";
@@ -175,6 +169,46 @@ TEST_F(RollingUpgrade, NodesThatRollBackDuringTheFinalizationAreRefused) {
     start_release(*node, /*is_newer=*/true);
   }
   test_.run_until([&] { return find_cluster_problems(get_gateway_view()).empty(); });
+}
+
+TEST_F(RollingUpgrade, ControllerHostIsReplacedOnlyAfterTheFinalization) {
+  roll_to(/*is_newer=*/true);
+  dst::SimulatedNode& spare = test_.cluster.add_node(NodeRole::kSequencer);
+  start_release(spare, /*is_newer=*/true);
+  test_.simulation.run_for(5s);
+  const auto replace_host = [&] {
+    return send_request("POST", "/v1/nodes/1/replace-controller",
+                        fmt::format(R"({{"replacement_node_id": {}}})", spare.config.node_id));
+  };
+  EXPECT_THAT(replace_host().body, HasSubstr("finalize-upgrade"));
+  EXPECT_FALSE(get_gateway_view().get_controller_hosts().is_committed());
+  EXPECT_EQ(finalize_upgrade().status, 200);
+  EXPECT_EQ(replace_host().status, 204);
+}
+
+TEST_F(RollingUpgrade, PartitionsOfTheOlderVersionAreNotMarkedAsFirst) {
+  const auto& partitions = get_gateway_view().get_map().partitions();
+  ASSERT_FALSE(partitions.empty());
+  EXPECT_TRUE(std::ranges::none_of(partitions, &pb::PartitionEntry::is_first));
+}
+
+/// Release 0.4.0 has no longer timeouts for idle peers.
+TEST(LargeClusterOfTheOlderVersion, IdleNodesKeepTheirHeartbeatsAndReports) {
+  dst::ClusterShape shape = make_older_shape();
+  shape.resources.controller_options.dense_node_count_max = 0;
+  ClassroomCluster test(1, shape, 0);
+  test.simulation.run_for(20s);
+  const dst::SimulatedNode* router = test.cluster.select_nodes(NodeRole::kRouter).front();
+  const ClusterClient& view =
+      test.cluster.select_nodes(NodeRole::kGateway).front()->node->get_cluster();
+  router->machine->set_paused(true);
+  test.simulation.run_for(3s);
+  EXPECT_FALSE(view.find_node(router->config.node_id)->is_alive());
+
+  const dst::SimulatedNode* leader = test.cluster.find_leader(PartitionId{1});
+  leader->machine->set_paused(true);
+  test.simulation.run_for(400ms);
+  EXPECT_NE(test.cluster.find_leader(PartitionId{1}), leader);
 }
 
 }  // namespace
