@@ -72,6 +72,6 @@ MicroPython also forgets the order of a dictionary's keys, and of equal items in
 |---|---|
 | A subclass of `dict` with a list of keys | Failed: `json.dumps()` wrote single quotes, and `copy.deepcopy()` and `%` refused it |
 | `OrderedDict` everywhere | It searches its keys one by one: 10,000 insertions took 0.6 s and 100,000 took 45 s, against 0.14 s |
-| `OrderedDict` unless a name's uses cannot show the order | Chosen. `print()` then shows `OrderedDict({...})` |
+| `OrderedDict` unless a name's uses cannot show the order | Chosen. `print()` then shows `OrderedDict({...})`. Two of them are equal only in the same order, so `==` gets a plain copy |
 
 Downloads on demand, in the gzip copies that the gateway now sends: Python 254 kB (interpreter 192, runtime 62); blocks 197 kB.

@@ -3,7 +3,7 @@
 import type { SyntaxNode } from "@lezer/common";
 import { listChildren, type PythonSource } from "./python_syntax";
 
-export const ORDERING_IMPORTS = `from _ordering import sorted, OrderedDict as _OrderedDict
+export const ORDERING_IMPORTS = `from _ordering import sorted, OrderedDict as _OrderedDict, drop_order as _drop_order
 from _ordering import get_sort_method as _get_sort_method, make_dict as _make_dict`;
 
 /** Whether `node`, which may hold a dictionary, is only assigned, read by key, counted or printed. */
@@ -52,6 +52,9 @@ export function keepOrder(source: PythonSource): void {
     const name = isAssigned && others.length === 0 ? source.getName(target) : undefined;
     return name === undefined ? !ignoresOrder(source, node) : orderedNames.has(name);
   };
+  const hasDictionary = source.nodes.some(
+    (node) => node.name.startsWith("Dictionary") || source.getName(node) === "dict",
+  );
   for (const node of source.nodes) {
     const { parent } = node;
     const isCallee = parent?.name === "CallExpression" && !node.prevSibling;
@@ -60,8 +63,18 @@ export function keepOrder(source: PythonSource): void {
     } else if (isCallee && source.getText(node) === "dict" && needsOrder(parent)) {
       source.replaceText(node, "_OrderedDict");
     } else if (isCallee && node.name === "MemberExpression" && source.getName(node) === "sort") {
-      source.insertText(node.from, "_get_sort_method(");
+      source.surroundNode(node, "_get_sort_method(");
       source.replaceText({ from: node.getChild(".")?.from ?? node.to, to: node.to }, ")");
+    }
+    if (hasDictionary && node.name === "CompareOp" && /^[=!]=$/.test(source.getText(node))) {
+      const operands = listChildren(parent).filter(({ name }) => name !== "CompareOp");
+      if (!operands.some(({ name }) => name === "Number" || name === "String")) {
+        operands
+          .filter(({ name }) =>
+            /^(VariableName|(Call|Member|Parenthesized|Dictionary\w*)Expression)$/.test(name),
+          )
+          .forEach((operand) => source.surroundNode(operand, "_drop_order(", ")"));
+      }
     }
   }
 }

@@ -96,8 +96,9 @@ async function runPython(
   };
   await runSource(`${PRELUDE}\n__import__("_waits").check_syntax()`);
   const program = new PythonSource(source);
-  insertAwaits(program, actionNames, [...actionNames, ...sensorNames, ...SLEEP_NAMES]);
+  // Its helpers enclose the awaited calls, so they are inserted first.
   keepOrder(program);
+  insertAwaits(program, actionNames, [...actionNames, ...sensorNames, ...SLEEP_NAMES]);
   const { text, lineNumbers } = program.applyEdits();
   try {
     await runSource(text, lineNumbers);

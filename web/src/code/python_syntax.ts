@@ -13,7 +13,7 @@ export function listChildren(node?: SyntaxNode | null): SyntaxNode[] {
 export class PythonSource {
   /** Each precedes its children. */
   readonly nodes: SyntaxNode[] = [];
-  private readonly edits: { from: number; to: number; text: string }[] = [];
+  private readonly edits: { from: number; to: number; text: string; nodeEnd: number }[] = [];
 
   constructor(private readonly source: string) {
     parser.parse(source).iterate({
@@ -39,19 +39,23 @@ export class PythonSource {
     return this.source.slice(0, from).split("\n").length;
   }
 
-  /** Insertions at one offset keep their order, and precede a replacement. */
-  insertText(offset: number, text: string): void {
-    this.edits.push({ from: offset, to: offset, text });
+  /** At one offset, an outer node's prefix is first, and else the earlier one. A `suffix` has only parentheses. */
+  surroundNode({ from, to }: SyntaxNode, prefix: string, suffix = ""): void {
+    this.edits.push(
+      { from, to: from, text: prefix, nodeEnd: to },
+      { from: to, to, text: suffix, nodeEnd: this.source.length },
+    );
   }
 
   replaceText({ from, to }: { from: number; to: number }, text: string): void {
-    this.edits.push({ from, to, text });
+    this.edits.push({ from, to, text, nodeEnd: 0 });
   }
 
   /** `text` is a decorator, or a simple statement. */
-  insertBeforeStatement({ from }: SyntaxNode, text: string): void {
+  insertBeforeStatement(statement: SyntaxNode, text: string): void {
+    const { from } = statement;
     const prefix = this.source.slice(this.source.lastIndexOf("\n", from - 1) + 1, from);
-    this.insertText(from, prefix.trim() ? `${text}; ` : `${text}\n${prefix}`);
+    this.surroundNode(statement, prefix.trim() ? `${text}; ` : `${text}\n${prefix}`);
   }
 
   /** Returns the edited program, and for each of its lines, from 0, the original line's number. */
@@ -64,7 +68,7 @@ export class PythonSource {
         lineNumbers.push(lineNumbers[lineNumbers.length - 1] + increment);
       }
     };
-    this.edits.sort((first, second) => first.from - second.from || first.to - second.to);
+    this.edits.sort((first, second) => first.from - second.from || second.nodeEnd - first.nodeEnd);
     for (const edit of this.edits) {
       append(this.source.slice(offset, edit.from), 1);
       // A name may be inserted directly after a keyword, as in `return{}`.

@@ -11,8 +11,8 @@ const SCOPE_PATTERN = /^(\w*ComprehensionExpression|LambdaExpression|(Class|Func
 
 export function describeWaitError(name: string): string {
   return (
-    `${name}() waits, so a comprehension, generator, property, special method or a built-in ` +
-    "function such as map() cannot call it; use a loop or an ordinary function"
+    `${name}() waits, so a comprehension, generator, property, special method, part of a lambda or ` +
+    "built-in function such as map() cannot call it; use a loop or an ordinary function"
   );
 }
 
@@ -49,9 +49,8 @@ function redirectCall(source: PythonSource, call: SyntaxNode, prefix: string, su
   const list = call.getChild("ArgList");
   const isGenerator = list?.getChild("for");
   if (list) {
-    source.insertText(call.from, prefix);
+    source.surroundNode(call, prefix, isGenerator ? `)${suffix}` : suffix);
     source.replaceText({ from: list.from, to: list.from + 1 }, isGenerator ? ", (" : ", ");
-    source.insertText(call.to, isGenerator ? `)${suffix}` : suffix);
   }
 }
 
@@ -100,12 +99,11 @@ export function insertAwaits(source: PythonSource, actionNames: string[], waitin
   const keys = new Set(waitingSites.flatMap(({ node, scope }) => [getKey(node), getKey(scope)]));
   for (const node of source.nodes.filter((candidate) => keys.has(getKey(candidate)))) {
     if (node.name === "LambdaExpression") {
-      source.insertText(node.from, "_make_resumable(");
-      source.insertText(node.to, ")");
+      source.surroundNode(node, "_make_resumable(", ")");
     } else if (node.name === "FunctionDefinition") {
       if (node.firstChild?.name !== "async") {
         source.insertBeforeStatement(node, "@_make_resumable");
-        source.insertText(node.from, "async ");
+        source.surroundNode(node, "async ");
       }
     } else if (node.name !== "CallExpression") {
       const statement = listChildren(node.getChild("Body")).at(1);

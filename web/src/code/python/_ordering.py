@@ -12,6 +12,13 @@ def make_dict(entries: "list[tuple]") -> OrderedDict:
     return OrderedDict([entry for entry in entries if entry])
 
 
+def drop_order(value: object) -> object:
+    """An OrderedDict equals only another one, and only in the same order."""
+    if type(value) is not OrderedDict:
+        return value
+    return {key: drop_order(item) for key, item in value.items()}
+
+
 def sorted(items: "Iterable", *, key: "Callable | None" = None, reverse: bool = False) -> list:
     if key is None:
         return builtins.sorted(items, reverse=reverse)

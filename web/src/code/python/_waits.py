@@ -43,8 +43,12 @@ def _run_function(start: "Callable", values: tuple, keywords: dict) -> object:
 
 
 # A function has no attributes. Its globals identify a wrapper, also through a bound method.
-_WRAPPER_GLOBALS = {"_run": _run_function}
-_WRAPPER_SOURCE = "def wrap(_start):\n def {0}(*v, **k): return _run(_start, v, k)\n return {0}"
+_WRAPPER_GLOBALS = {"__run__": _run_function}
+# Names of special methods cannot collide with that of the function.
+_WRAPPER_SOURCE = """def wrap(__start__):
+    def {0}(*values, **keywords):
+        return __run__(__start__, values, keywords)
+    return {0}"""
 _factories: "dict[str, Callable]" = {}
 
 
