@@ -168,6 +168,11 @@ test("a function of blocks may wait, and its stored blocks open on another devic
   await api.createProgram(links.id, { name: "Functions", language: "blocks", source });
   const link = `${fixture.cluster.url}/#token=${arena.identityToken}`;
   const [page] = await joinInBrowser(t, fixture.browser, [link]);
+  // The servers answer only after the editor has opened without them.
+  const editor = page.getByRole("textbox", { name: "Program" });
+  await page.route(/\/programs$/, (route) => editor.waitFor().then(() => route.continue()), {
+    times: 1,
+  });
   await clickButton(page, "Code");
   await waitForText(page, "Functions: version 1 saved");
   assert.equal(await runProgram(page), "1\nFinished.");

@@ -54,8 +54,8 @@ class CodePanel {
   }
 
   async start(): Promise<void> {
-    const language =
-      this.drafts.readLanguage() ?? (await waitBriefly(this.sync.listOwnPrograms()))?.[0]?.language;
+    const request = this.findFirstLanguage();
+    const language = await waitBriefly(request);
     // JavaScript needs no further download.
     await this.showLanguage(language ?? "javascript").catch(() => this.showLanguage("javascript"));
     const onclick = () => this.runProgram();
@@ -71,6 +71,23 @@ class CodePanel {
     this.exampleSelect.before(this.languageSelect);
     this.exampleSelect.after(createButton("Programs…", () => this.showPrograms()));
     getElement("editor").after(this.draftEditor.status);
+    // A late answer still opens the student's program, unless they have begun to work.
+    const showLateLanguage = async (lateLanguage?: ProgramLanguage) => {
+      const hasBegun =
+        this.languageSelect.disabled ||
+        this.drafts.readLanguage() ||
+        this.sync.hasChanges("javascript") ||
+        this.run;
+      if (lateLanguage && lateLanguage !== this.draftEditor.language && !language && !hasBegun) {
+        await this.showLanguage(lateLanguage);
+      }
+    };
+    request.then(showLateLanguage).catch(() => undefined);
+  }
+
+  /** The one that the user chose last, or else that of their newest stored program. */
+  private async findFirstLanguage(): Promise<ProgramLanguage | undefined> {
+    return this.drafts.readLanguage() ?? (await this.sync.listOwnPrograms())[0]?.language;
   }
 
   private async selectLanguage(language: ProgramLanguage): Promise<void> {
