@@ -70,3 +70,43 @@ test("a recording can be discarded, and CSV takes the first click after a new ra
   await Promise.all([replayPage.waitForEvent("download"), button.click({ delay: 100 })]);
   assert.deepEqual(await button.boundingBox(), box);
 });
+
+test("arrow keys in a dialog or in the blocks editor do not drive", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "football" });
+  const [page] = await joinInBrowser(t, fixture.browser, [links.teacher]);
+  // A command's outcome follows those of all earlier ones.
+  const hasRover = () => page.evaluate(() => arena.setPaused(false).then(() => !!arena.getRover()));
+  for (const name of ["Results…", "Names…"]) {
+    await clickButton(page, name);
+    await page.getByRole("dialog").waitFor();
+    await page.keyboard.press("ArrowDown");
+    await page.evaluate(() => document.activeElement.blur());
+    await page.keyboard.press("ArrowDown");
+    await clickButton(page, "Close");
+    assert.equal(await hasRover(), false);
+  }
+  await clickButton(page, "Code");
+  await page.getByLabel("Language").selectOption("Blocks");
+  await page.locator("#editor .controls_repeat_ext").getByText("repeat").first().click();
+  await page.keyboard.press("ArrowUp");
+  assert.equal(await hasRover(), false);
+  await clickWorld(page, { x: 0, y: 4 });
+  await page.keyboard.press("ArrowUp");
+  await page.waitForFunction(() => arena.getRover());
+});
+
+test("on an AZERTY keyboard, the key that zooms out does not also select Remove", async (t) => {
+  const { page } = await openTeacherPage(t);
+  const pressKey = (key) =>
+    page.evaluate(
+      (fields) => {
+        const { scale } = camera;
+        const options = { ...fields, bubbles: true, cancelable: true };
+        document.body.dispatchEvent(new KeyboardEvent("keydown", options));
+        return [camera.scale < scale, document.querySelector("#stage").dataset.tool];
+      },
+      { key, code: "Digit6" },
+    );
+  assert.deepEqual(await pressKey("-"), [true, "push"]);
+  assert.deepEqual(await pressKey("6"), [false, "remove"]);
+});

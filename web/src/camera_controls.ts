@@ -53,7 +53,12 @@ export class CameraControls {
     ];
     for (const [id, keys, action] of actions) {
       getElement(id).onclick = action;
-      addShortcutListener(({ key }) => keys.includes(key) && action());
+      addShortcutListener((event) => {
+        if (keys.includes(event.key)) {
+          event.preventDefault();
+          action();
+        }
+      });
     }
   }
 

@@ -56,13 +56,19 @@ export function showToast(text: string): void {
   setTimeout(() => toast.remove(), TOAST_DURATION_MS);
 }
 
-/** Calls `listener` with each key press that is neither typing nor a browser shortcut. */
+/**
+ * Calls `listener` with each key press that is not for a field, an editor, a dialog or the browser.
+ * After preventDefault(), later listeners do not get it: one key may be a character for one of them
+ * and a position for another.
+ */
 export function addShortcutListener(listener: (event: KeyboardEvent) => void): void {
   addEventListener("keydown", (event) => {
-    const isTyping = (event.target as Element).matches(
-      "select, textarea, [contenteditable], input:not([type=checkbox], [type=range]), .blocklyMenu",
+    const isTyping = (event.target as Element).closest(
+      "select, textarea, input:not([type=checkbox], [type=range]), #editor, [class^=blockly]",
     );
-    if (!isTyping && !event.ctrlKey && !event.metaKey && !event.altKey) {
+    // The focus leaves a dialog when its button is replaced.
+    const isTaken = isTyping || event.defaultPrevented || document.querySelector("dialog[open]");
+    if (!isTaken && !event.ctrlKey && !event.metaKey && !event.altKey) {
       listener(event);
     }
   });
