@@ -126,20 +126,30 @@ async function getShareLink(
   api: Api,
   arenaId: number,
   role: SharedRole,
+  team?: string,
 ): Promise<Omit<ShareLink, "url">> {
   for (const record of await api.listLinks(arenaId)) {
     const token = readItem("localStorage", getStorageKey(arenaId, record));
     const isUsable =
       !record.isRevoked && record.expiresAt - Date.now() / 1000 > LINK_REUSE_TTL_MIN_S;
-    if (token && isUsable && record.role === role && (await isTokenAccepted(api, arenaId, token))) {
+    const isMatching = record.role === role && record.team === (team ?? null);
+    if (token && isUsable && isMatching && (await isTokenAccepted(api, arenaId, token))) {
       return { ...record, token };
     }
   }
-  const link = await api.createLink(arenaId, role, { participantLimit: LINK_PARTICIPANT_LIMIT });
+  const link = await api.createLink(arenaId, role, {
+    team,
+    participantLimit: LINK_PARTICIPANT_LIMIT,
+  });
   if (role !== "teacher") {
     writeItem("localStorage", getStorageKey(arenaId, link), link.token);
   }
   return link;
+}
+
+export async function copyTeamLink(api: Api, arenaId: number, team: string): Promise<void> {
+  const { token } = await getShareLink(api, arenaId, "student", team);
+  await copyLink(makeLink(token), `link for ${team}`);
 }
 
 /** Copies a link for `role`, tells the user its lifetime, and returns it. */

@@ -46,8 +46,9 @@ export function describeEvent(event: MatchEvent, names?: Names): string {
     return `Round ${round} ${{ countdown: "announced", round_start: "started", round_end: "ended" }[kind]}`;
   }
   return [
-    formatClock(event.timeS),
-    kind === "rule" ? name : `Correction of ${name}:`,
+    kind === "rule"
+      ? `${formatClock(event.timeS)} ${name}`
+      : `Correction of ${name} in round ${round}:`,
     event.participantId ? getPlayerName(event, names) : team,
     amount > 0 ? `+${amount}` : amount,
   ]
@@ -129,9 +130,17 @@ export class MatchDisplay {
         return element;
       }),
     );
-    const events = scoreboard.events.filter(
-      ({ name, round }) => name && round === scoreboard.round && scoreboard.phase !== "lobby",
+    // A correction of any round is shown until the next round begins.
+    const startIndex = Math.max(
+      ...scoreboard.events.map(({ kind }, index) =>
+        /countdown|round_start/.test(kind) ? index : -1,
+      ),
     );
+    const events = scoreboard.events
+      .slice(startIndex + 1)
+      .filter(
+        ({ kind }) => kind === "correction" || (kind === "rule" && scoreboard.phase !== "lobby"),
+      );
     getElement("match-events").replaceChildren(
       ...events
         .slice(-EVENT_COUNT_MAX)

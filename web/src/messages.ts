@@ -68,18 +68,31 @@ export function reportError(error: unknown): void {
   showToast(describeError(error));
 }
 
-/** Tells the user if the command had no effect. `failureTexts` has the causes particular to it. */
+/** Returns undefined unless the command had no effect. `failureTexts` has the causes particular to it. */
+export function describeOutcome(
+  outcome: CommandOutcome,
+  failureTexts: Partial<typeof FAILURE_TEXTS> = {},
+): string | undefined {
+  if (outcome.status === "refused") {
+    return ERROR_TEXTS[outcome.code] ?? outcome.message;
+  }
+  if (outcome.status === "failed") {
+    return failureTexts[outcome.code] ?? FAILURE_TEXTS[outcome.code];
+  }
+  return outcome.status === "unresolved" && outcome.code
+    ? "The arena was restored, so your last action may not have happened."
+    : undefined;
+}
+
+/** Tells the user if the command had no effect. */
 export function reportOutcome(
   command: Promise<CommandOutcome>,
-  failureTexts: Partial<typeof FAILURE_TEXTS> = {},
+  failureTexts?: Partial<typeof FAILURE_TEXTS>,
 ): void {
   void command.then((outcome) => {
-    if (outcome.status === "refused") {
-      showToast(ERROR_TEXTS[outcome.code] ?? outcome.message);
-    } else if (outcome.status === "failed") {
-      showToast(failureTexts[outcome.code] ?? FAILURE_TEXTS[outcome.code]);
-    } else if (outcome.status === "unresolved" && outcome.code) {
-      showToast("The arena was restored, so your last action may not have happened.");
+    const text = describeOutcome(outcome, failureTexts);
+    if (text) {
+      showToast(text);
     }
   });
 }

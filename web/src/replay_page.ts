@@ -103,7 +103,8 @@ async function showEvents(replay: Replay): Promise<void> {
   getElement("event-section").hidden = false;
   showRows("event-list", events, (event) => {
     const button = createButton("Show", () => {
-      slider.value = String(event.tick);
+      // A rule's own tick already shows its actions, such as the kick-off after a goal.
+      slider.value = String(Number(event.tick) - Number(event.kind === "rule"));
       slider.dispatchEvent(new Event("input"));
     });
     return createRow(describeEvent(event, replay.participantNames), `Tick ${event.tick}`, button);

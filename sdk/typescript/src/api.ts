@@ -387,12 +387,18 @@ export class Api {
   }
 
   async getApprovedNames(arenaId: number): Promise<Map<number, string>> {
-    const { names } = await requestJson<{ names: { id: number; name: string }[] }>(
-      this.endpoint,
-      "GET",
-      `/v1/arenas/${arenaId}/names`,
-    );
-    return new Map(names.map(({ id, name }) => [id, name]));
+    return (await this.getNameApprovals(arenaId)).names;
+  }
+
+  /** @internal `hiddenIds` are the participants whose approval was withdrawn. */
+  async getNameApprovals(
+    arenaId: number,
+  ): Promise<{ names: Map<number, string>; hiddenIds: number[] }> {
+    const { names, hiddenIds = [] } = await requestJson<{
+      names: { id: number; name: string }[];
+      hiddenIds?: number[];
+    }>(this.endpoint, "GET", `/v1/arenas/${arenaId}/names`);
+    return { names: new Map(names.map(({ id, name }) => [id, name])), hiddenIds };
   }
 
   getRoster(arenaId: number): Promise<Roster> {

@@ -340,6 +340,16 @@ export class Arena extends WorldView {
     return this.sendCommand("end_round", options || {});
   }
 
+  /** @internal Api.adjustScore() as a command, which applies once. `teamNumber` counts from 1. */
+  adjustScore(options: {
+    round: number;
+    participantId?: number;
+    teamNumber?: number;
+    amount: number;
+  }) {
+    return this.sendCommand("adjust_score", options);
+  }
+
   setPaused(isPaused: boolean, options?: types.CommandOptions) {
     return this.sendCommand("set_paused", options || {}, { isPaused });
   }

@@ -338,6 +338,13 @@ world::Command read_command(std::string_view name, FieldReader& reader) {
   if (name == "end_round") {
     return world::EndRoundCommand{};
   }
+  if (name == "adjust_score") {
+    world::AdjustScoreCommand command{.round = read_field("round", 0U),
+                                      .participant_id = {read_field("participant_id", 0U)},
+                                      .team = read_field("team_number", uint8_t{0})};
+    reader.read_integer("amount", command.amount, std::numeric_limits<int32_t>::min());
+    return command;
+  }
   if (name == "set_paused") {
     return world::SetPausedCommand{read_field("is_paused", true)};
   }

@@ -23,14 +23,15 @@ void read_match_world(ReplayJobs& replays, const ApiCall& call, Tick tick,
 }
 
 Bytes format_approved_names(const pb::ApprovedNames& names) {
-  nlohmann::json entries = nlohmann::json::array();
+  nlohmann::json body{{"names", nlohmann::json::array()}};
   for (const pb::ApprovedName& entry : names.entries()) {
-    if (!entry.name().empty()) {
-      entries.push_back({{"id", entry.participant_id()}, {"name", entry.name()}});
+    if (entry.name().empty()) {
+      body["hidden_ids"].push_back(entry.participant_id());
+    } else {
+      body["names"].push_back({{"id", entry.participant_id()}, {"name", entry.name()}});
     }
   }
-  return nlohmann::json{{"names", entries}}.dump(-1, ' ', false,
-                                                 nlohmann::json::error_handler_t::replace);
+  return body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 }  // namespace

@@ -1,0 +1,120 @@
+// A teacher's dialogs of a match.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { joinArena } from "tickarena";
+import {
+  clickButton,
+  copyWithButton,
+  createProfile,
+  openWithButton,
+  useClusterAndBrowser,
+  waitForStatus,
+} from "./browser.js";
+import { TIMEOUT_MS, waitUntil } from "./cluster.js";
+
+const fixture = useClusterAndBrowser();
+const getRow = (page, text) =>
+  page.getByRole("dialog").getByRole("listitem").filter({ hasText: text });
+
+/** Returns a teacher's page and connection in a football arena, which `names` have joined. */
+async function openMatch(t, names, preparePage) {
+  const links = await fixture.cluster.createArena({ kind: "football", match: { countdown_s: 0 } });
+  const arenas = [];
+  for (const [link, name] of [...names.map((text) => [links.student, text]), [links.teacher]]) {
+    arenas.push(await joinArena(link, { name, storesIdentity: false, timeoutMs: TIMEOUT_MS }));
+  }
+  t.after(() => arenas.forEach((arena) => arena.close()));
+  const page = await (await createProfile(t, fixture.browser))("about:blank");
+  await preparePage?.(page);
+  await page.goto(links.teacher);
+  await waitForStatus(page, "Live");
+  return { id: links.id, page, teacher: arenas.at(-1) };
+}
+
+async function playRound(teacher) {
+  await waitUntil(async () => (await teacher.startRound()).status === "applied");
+  await waitUntil(async () => (await teacher.endRound()).status === "applied");
+}
+
+async function readTeamScores(arenaId) {
+  const [{ teams }] = (await fixture.cluster.api.getResults(arenaId)).rounds;
+  return Object.fromEntries(teams.map(({ name, score }) => [name, score]));
+}
+
+test("open results keep their order, follow the arena, and show a correction's error", async (t) => {
+  const { id, page, teacher } = await openMatch(t, ["Ada", "Bob"]);
+  await playRound(teacher);
+  await clickButton(page, "Results…");
+  const secondTeam = getRow(page, "Team score").nth(1);
+  for (const score of [1, 2]) {
+    await clickButton(secondTeam, "+1");
+    await getRow(page, `Team score ${score}`).waitFor();
+  }
+  assert.deepEqual(await readTeamScores(id), { Red: 0, Blue: 2 });
+  await fixture.cluster.api.adjustScore(id, { team: "Red", amount: 5 });
+  await getRow(page, "1. RedTeam score 5").waitFor();
+
+  await page.evaluate(() => arena.close());
+  await clickButton(secondTeam, "+1");
+  await page.getByRole("dialog").getByRole("alert").getByText(/\w/).waitFor();
+});
+
+test("a correction whose response is lost counts once, and does not look failed", async (t) => {
+  let dropsResponses = false;
+  const sockets = [];
+  const { id, page, teacher } = await openMatch(t, ["Ada", "Bob"], async (tab) => {
+    await tab.route(/\/actions/, (route) => route.fetch().then(() => route.abort()));
+    await tab.routeWebSocket(/./, (client) => {
+      sockets.push(client);
+      client.connectToServer().onMessage((message) => dropsResponses || client.send(message));
+    });
+  });
+  await playRound(teacher);
+  await clickButton(page, "Results…");
+  await getRow(page, "Team score").first().waitFor();
+  dropsResponses = true;
+  await clickButton(getRow(page, "Team score").first(), "+1");
+  await waitUntil(async () => (await readTeamScores(id)).Red > 0);
+  await Promise.all(sockets.splice(0).map((socket) => socket.close()));
+  dropsResponses = false;
+  await getRow(page, "Team score 1").waitFor();
+  await page.getByText("Sending the correction").waitFor({ state: "hidden" });
+  assert.equal(await page.locator("#match-dialog-error").textContent(), "");
+  assert.deepEqual(await readTeamScores(id), { Red: 1, Blue: 0 });
+});
+
+test("a correction of an earlier round is shown with that round, also in the lobby and the replay", async (t) => {
+  const { id, page, teacher } = await openMatch(t, ["Ada", "Bob"]);
+  const waitForEvent = (text) => page.locator("#match-events").getByText(text).waitFor();
+  await playRound(teacher);
+  await playRound(teacher);
+  await fixture.cluster.api.adjustScore(id, { team: "Red", amount: 1, round: 1 });
+  await waitForEvent("Correction of score in round 1: Red +1");
+  await waitUntil(async () => (await teacher.resetWorld()).status === "applied");
+  await fixture.cluster.api.adjustScore(id, { team: "Blue", amount: 1, round: 2 });
+  await waitForEvent("Correction of score in round 2: Blue +1");
+  const replayPage = await openWithButton(page, "Replay the last minutes…");
+  await replayPage.locator("#event-list").getByText("in round 1: Red +1").waitFor();
+});
+
+test("Approve all omits hidden names and removed students", async (t) => {
+  const { id, page } = await openMatch(t, ["Ada", "Hidden", "Removed"]);
+  const { api } = fixture.cluster;
+  await api.approveNames(id, new Map([[2, "Hidden"]]));
+  await api.approveNames(id, new Map([[2, ""]]));
+  await api.removeStudent(id, 3);
+  await clickButton(page, "Names…");
+  await clickButton(page, "Approve all");
+  await getRow(page, "Shown as Ada").waitFor();
+  assert.deepEqual([...(await api.getApprovedNames(id))], [[1, "Ada"]]);
+});
+
+test("each team has one link, which is not the plain student link", async (t) => {
+  const { page } = await openMatch(t, []);
+  const links = [];
+  for (const name of ["Link for Red", "Link for Blue", "Student"]) {
+    links.push(await copyWithButton(page, name));
+    assert.equal(await copyWithButton(page, name), links.at(-1));
+  }
+  assert.equal(new Set(links).size, 3);
+});
