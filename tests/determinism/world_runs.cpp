@@ -116,6 +116,11 @@ std::vector<OwnedCommand> draw_tick_commands(const World& world, Random& random)
   if (random.draw_below(3) == 0) {
     commands.push_back(make_command(kTeacherId, draw_rare_command(world, random)));
   }
+  if (world.find_match() && world.get_engine().get_version() >= 5 && random.draw_below(8) == 0) {
+    const ParticipantId absent_id{2 + static_cast<uint32_t>(random.draw_below(4))};
+    commands.insert(commands.begin(),
+                    make_command(kTeacherId, StartRoundCommand{{{absent_id, absent_id}}}));
+  }
   return commands;
 }
 

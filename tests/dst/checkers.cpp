@@ -34,8 +34,12 @@ LogIndexByCommand index_log(const History& history) {
     for (const pb::LoggedTick& tick : page.ticks()) {
       uint32_t index = 0;
       for (const pb::LoggedCommand& command : tick.commands()) {
+        // The leader appends the absent participants to a start_round.
+        const ByteView data = command.data();
+        const ByteView payload =
+            data.starts_with(world::StartRoundCommand::kType) ? data.substr(0, 1) : data;
         positions.emplace(CommandKey{{command.session_id()}, command.sequence()},
-                          LogPosition{Tick{tick.tick()}, index++, command.data()});
+                          LogPosition{Tick{tick.tick()}, index++, payload});
       }
     }
   }

@@ -90,6 +90,8 @@ class LoggedCommand(NamedTuple):
     participant_id: int
     payload: bytes
     is_teacher: bool = False
+    # What the sequencer appended to a start_round, which `payload` omits.
+    absent_ranges: tuple = ()
 
     @property
     def is_engine_upgrade(self):

@@ -9,6 +9,16 @@
 namespace tickarena::world {
 namespace {
 
+StartRoundCommand read_round_start(ByteReader& reader) {
+  static_assert(kParticipantIdMax - 1 == UINT16_MAX);
+  StartRoundCommand command;
+  while (!reader.has_failed() && !reader.is_complete()) {
+    command.absent_participants.push_back(
+        {{reader.read<uint16_t>() + 1U}, {reader.read<uint16_t>() + 1U}});
+  }
+  return command;
+}
+
 std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
   switch (type) {
     case ClaimRoverCommand::kType:
@@ -67,7 +77,7 @@ std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
     case ClaimTeamRoverCommand::kType:
       return ClaimTeamRoverCommand{reader.read<uint8_t>()};
     case StartRoundCommand::kType:
-      return StartRoundCommand{};
+      return read_round_start(reader);
     case EndRoundCommand::kType:
       return EndRoundCommand{};
     case AdjustScoreCommand::kType:
@@ -141,7 +151,12 @@ void write_fields(const Command& command, ByteWriter& writer) {
           },
           [&](const SetGripperCommand& gripper) { writer.write(gripper.is_closed); },
           [&](const ClaimTeamRoverCommand& claim) { writer.write(claim.team); },
-          [](const StartRoundCommand&) {},
+          [&](const StartRoundCommand& start) {
+            for (const ParticipantRange& range : start.absent_participants) {
+              writer.write(static_cast<uint16_t>(range.first_id.value - 1));
+              writer.write(static_cast<uint16_t>(range.last_id.value - 1));
+            }
+          },
           [](const EndRoundCommand&) {},
           [&](const AdjustScoreCommand& adjust) {
             writer.write(adjust.round);
@@ -274,6 +289,9 @@ Result<void> validate_command(const Command& command) {
     return make_error(ErrorCode::kInvalidArgument,
                       "only a link can select a team; send claim_rover");
   }
+  if (lists_absences(command)) {
+    return make_error(ErrorCode::kInvalidArgument, "start_round has no fields");
+  }
   const auto* spawn = std::get_if<SpawnCommand>(&command);
   return spawn != nullptr ? physics::validate_spin(spawn->body) : Result<void>();
 }
@@ -284,6 +302,11 @@ bool requires_teacher(const Command& command) {
            exceeds_student_size(spawn->body.shape);
   }
   return get_type(command) >= SetPausedCommand::kType;
+}
+
+bool lists_absences(const Command& command) {
+  const auto* start = std::get_if<StartRoundCommand>(&command);
+  return start != nullptr && !start->absent_participants.empty();
 }
 
 bool requires_match(const Command& command) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
@@ -241,9 +242,20 @@ struct ChangePermissionsCommand {
   bool operator==(const ChangePermissionsCommand&) const = default;
 };
 
+/// Consecutive ids from 1 to kParticipantIdMax.
+struct ParticipantRange {
+  ParticipantId first_id;
+  ParticipantId last_id;
+
+  [[nodiscard]] bool contains(ParticipantId id) const { return first_id <= id && id <= last_id; }
+  bool operator==(const ParticipantRange&) const = default;
+};
+
 /// Resets the world and starts the countdown. The result's value is the number of the round.
 struct StartRoundCommand {
   static constexpr uint8_t kType = 23;
+  /// Those who have no connection. Only the sequencer sets it, from engine version 5 on.
+  std::vector<ParticipantRange> absent_participants;
 
   bool operator==(const StartRoundCommand&) const = default;
 };
@@ -337,6 +349,8 @@ enum class CommandStatus : uint8_t {
 
 /// Returns true if only a teacher or an admin may send `command`. Students may send the others.
 [[nodiscard]] bool requires_teacher(const Command& command);
+
+[[nodiscard]] bool lists_absences(const Command& command);
 
 /// Returns true if `command` fails in a scene without a match.
 [[nodiscard]] bool requires_match(const Command& command);

@@ -110,6 +110,13 @@ struct Action {
   bool operator==(const Action&) const = default;
 };
 
+/// Returns true if `action` has an effect only for the player or team that triggered its rule.
+[[nodiscard]] constexpr bool needs_subject(const Action& action) {
+  return action.type <= ActionType::kSet
+             ? action.team == 0
+             : action.type == ActionType::kFinish || action.type == ActionType::kEliminate;
+}
+
 struct CounterValue {
   uint32_t counter_index = 0;
   int32_t value = 0;

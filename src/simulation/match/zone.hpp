@@ -36,6 +36,12 @@ struct Zone {
 /// stores the segment that it finds. So a body that follows a long line costs one test.
 [[nodiscard]] bool contains_point(const Zone& zone, physics::Vector2 point, uint32_t& segment_hint);
 
+/// Returns true if `zone` contains any point of the straight path from `start` to `end`.
+[[nodiscard]] bool intersects_path(const Zone& zone, physics::Vector2 start, physics::Vector2 end);
+/// Returns true if that path, whose `start` is in `zone`, leaves it and enters it again.
+[[nodiscard]] bool reenters_zone(const Zone& zone, physics::Vector2 start, physics::Vector2 end,
+                                 uint32_t segment_hint);
+
 /// Returns the last colored zone that contains `point`, or null.
 [[nodiscard]] const Zone* find_visible_zone(std::span<const Zone> zones, physics::Vector2 point);
 

@@ -318,10 +318,10 @@ Result<void> Engine::validate_position(BodyIndex index, Vector2 position) const 
   return check_room(*state_, position);
 }
 
-Result<void> Engine::set_pose(BodyIndex index, const Pose& pose) {
+Result<void> Engine::set_pose(BodyIndex index, const Pose& pose, bool permits_joints) {
   State& state = *state_;
   const BodyProperties& properties = state.properties[index];
-  if (properties.type == BodyType::kStatic || properties.joint_count != 0) {
+  if (properties.type == BodyType::kStatic || (properties.joint_count != 0 && !permits_joints)) {
     return make_error(ErrorCode::kInvalidArgument, "body_id={} cannot be moved: it {}",
                       properties.id,
                       properties.type == BodyType::kStatic ? "is static" : "has joints");

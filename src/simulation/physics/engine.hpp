@@ -122,7 +122,9 @@ class Engine {
   [[nodiscard]] Result<void> validate_position(BodyIndex index, Vector2 position) const;
   /// Moves the body, stops it, and wakes it and the bodies near its old and new position. Returns
   /// kInvalidArgument for a static body or one with joints, or the error of validate_position().
-  [[nodiscard]] Result<void> set_pose(BodyIndex index, const Pose& pose);
+  /// With `permits_joints`, the caller must also move the other bodies of the joints.
+  [[nodiscard]] Result<void> set_pose(BodyIndex index, const Pose& pose,
+                                      bool permits_joints = false);
 
   /// Advances the world by 1/60 s.
   void step();

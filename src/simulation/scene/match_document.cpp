@@ -7,6 +7,7 @@
 #include "base/text.hpp"
 #include "simulation/formats/fixed_math.hpp"
 #include "simulation/scene/rover_starts.hpp"
+#include "simulation/scene/rule_checks.hpp"
 
 namespace tickarena::scene {
 namespace {
@@ -359,12 +360,26 @@ void read_definition(const FieldReader& root, world::Scene& scene) {
   read_equipment(field, definition);
 }
 
+void check_rules(const FieldReader& rules, const world::Scene& scene) {
+  const std::vector<FieldReader> fields = rules.get_elements(match::kRuleCountMax);
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const match::Rule& rule = scene.match->rules[index];
+    fields[index].check_result(check_trigger(scene, rule));
+    const std::vector<FieldReader> actions =
+        fields[index].get_member("actions").get_elements(match::kActionCountMax);
+    for (size_t action_index = 0; action_index < actions.size(); ++action_index) {
+      actions[action_index].check_result(check_action(scene, rule, rule.actions[action_index]));
+    }
+  }
+}
+
 }  // namespace
 
 void read_match(const FieldReader& root, world::Scene& scene) {
   const FieldReader field = root.get_member("match");
   const FieldReader bodies = root.get_member("bodies");
-  if (field.is_present() && !scene.match) {
+  const bool defines_match = field.is_present() && !scene.match;
+  if (defines_match) {
     read_definition(root, scene);
   } else {
     field.expect_keys(
@@ -379,6 +394,9 @@ void read_match(const FieldReader& root, world::Scene& scene) {
   }
   if (scene.match) {
     read_round_settings(field, *scene.match);
+  }
+  if (defines_match) {
+    check_rules(field.get_member("rules"), scene);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <tuple>
 
-#include "simulation/physics/engine.hpp"
+#include "simulation/world/population.hpp"
 
 namespace tickarena::scene {
 
@@ -17,30 +17,59 @@ world::Rectangle read_rectangle(const FieldReader& field, const world::Rectangle
   return rectangle;
 }
 
+std::vector<Result<void>> check_rover_starts(const world::Scene& scene) {
+  physics::Engine engine(physics::Settings{});
+  for (const physics::BodyDefinition& body : scene.bodies) {
+    if (body.type == physics::BodyType::kStatic) {
+      // An invalid body has its own error.
+      std::ignore = engine.create_body(body);
+    }
+  }
+  const std::vector<world::StartPose>& starts = scene.rovers.start_poses;
+  std::vector<Result<void>> results(starts.size());
+  for (size_t index = 0; index < starts.size(); ++index) {
+    if (const physics::Vector2 position = starts[index].position;
+        !scene.bounds.contains(position) || !physics::validate_point(position)) {
+      results[index] =
+          make_error(ErrorCode::kInvalidArgument, "the position is outside the bounds");
+    } else if (world::overlaps_rover_outline(engine, {}, starts[index])) {
+      results[index] = make_error(ErrorCode::kInvalidArgument,
+                                  "a rover at this position would overlap a static body");
+    }
+  }
+  std::vector<BodyId> rover_ids(starts.size());
+  // Rovers take their starts in any order, so each is tested before and after the later ones.
+  for (const bool creates_rovers : {true, false}) {
+    for (size_t index = 0; index < starts.size(); ++index) {
+      if (results[index] &&
+          world::overlaps_rover_outline(engine, rover_ids[index], starts[index])) {
+        results[index] = make_error(ErrorCode::kInvalidArgument,
+                                    "a rover at this position would overlap that of another start");
+      } else if (results[index] && creates_rovers) {
+        physics::BodyDefinition rover = world::kRoverDefinition;
+        rover.position = starts[index].position;
+        rover.angle = starts[index].angle;
+        rover_ids[index] = engine.create_body(rover).value_or(BodyId{});
+      }
+    }
+  }
+  return results;
+}
+
 void read_rover_starts(const FieldReader& starts, world::Scene& scene) {
-  // Slightly less than the radius of the largest circle within a rover.
-  constexpr physics::Fixed kInnerRadius = physics::to_fixed(0.28);
   const std::vector<FieldReader> elements = starts.get_elements(world::kRoverCountMax);
   if (elements.empty()) {
     return;
   }
-  physics::Engine static_bodies(physics::Settings{});
-  for (const physics::BodyDefinition& body : scene.bodies) {
-    if (body.type == physics::BodyType::kStatic) {
-      // An invalid body has its own error.
-      std::ignore = static_bodies.create_body(body);
-    }
-  }
+  const size_t first_index = scene.rovers.start_poses.size();
   for (const FieldReader& start : elements) {
     start.expect_keys({"position", "angle"});
-    const FieldReader field = start.get_required_member("position");
-    const physics::Vector2 position = field.read_vector();
-    if (!scene.bounds.contains(position) || !physics::validate_point(position)) {
-      field.fail("the position is outside the bounds");
-    } else if (static_bodies.overlaps_circle(position, kInnerRadius)) {
-      field.fail("a rover at this position would overlap a static body");
-    }
-    scene.rovers.start_poses.push_back({position, start.get_member("angle").read_angle()});
+    scene.rovers.start_poses.push_back({start.get_required_member("position").read_vector(),
+                                        start.get_member("angle").read_angle()});
+  }
+  const std::vector<Result<void>> results = check_rover_starts(scene);
+  for (size_t index = 0; index < elements.size(); ++index) {
+    elements[index].get_member("position").check_result(results[first_index + index]);
   }
 }
 

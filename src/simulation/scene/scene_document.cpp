@@ -7,6 +7,7 @@
 #include "base/assert.hpp"
 #include "base/limits.hpp"
 #include "match_templates.hpp"
+#include "simulation/formats/fixed_math.hpp"
 #include "simulation/physics/engine.hpp"
 #include "simulation/scene/field_reader.hpp"
 #include "simulation/scene/generators.hpp"
@@ -217,6 +218,17 @@ world::Scene read_template(const MatchTemplate& match_template) {
   return scene;
 }
 
+/// Returns how many rovers fit on a template's starts, or in the areas of its teams.
+size_t count_player_positions(const world::Scene& scene) {
+  constexpr physics::Fixed kRoverSpacing = physics::to_fixed(2);
+  size_t count = scene.match->teams.empty() ? scene.rovers.start_poses.size() : 0;
+  for (const match::Team& team : scene.match->teams) {
+    const auto [width, height] = team.area_maximum - team.area_minimum;
+    count += static_cast<size_t>(width / kRoverSpacing + 1) * (height / kRoverSpacing + 1);
+  }
+  return count;
+}
+
 /// A document without a kind starts from nothing.
 world::Scene read_base_scene(const FieldReader& root) {
   const FieldReader kind = root.get_member("kind");
@@ -252,7 +264,13 @@ world::Scene read_base_scene(const FieldReader& root) {
       root.fail(fmt::format("bodies={} would have no effect: kind=\"{}\" has fixed contents",
                             *parameters.body_count, parameters.kind));
     }
-    return read_template(*match_template);
+    world::Scene scene = read_template(*match_template);
+    if (const FieldReader rovers = root.get_member("rovers");
+        rovers.is_present() && parameters.rover_count > count_player_positions(scene)) {
+      rovers.fail(fmt::format("kind=\"{}\" has starts for {} rovers, not for {}", parameters.kind,
+                              count_player_positions(scene), parameters.rover_count));
+    }
+    return scene;
   }
   Result<world::Scene> scene = generate_scene(parameters);
   root.check_result(scene);

@@ -5,7 +5,10 @@
 #include <cmath>
 #include <set>
 
-#include "simulation/formats/units.hpp"
+#include "simulation/formats/fixed_math.hpp"
+#include "simulation/scene/rover_starts.hpp"
+#include "simulation/scene/scene_capture.hpp"
+#include "simulation/scene/scene_document.hpp"
 
 namespace tickarena::scene {
 namespace {
@@ -65,11 +68,18 @@ OrderedJson export_list(const Range& elements, Converter convert) {
   return list;
 }
 
-OrderedJson export_starts(std::span<const world::StartPose> starts) {
-  return export_list(starts, [](const world::StartPose& start) {
-    return OrderedJson{{"position", export_vector(start.position)},
-                       {"angle", export_angle(start.angle)}};
-  });
+/// An element is empty if a rover has no room at that start.
+using ExportedStarts = std::span<const std::optional<world::StartPose>>;
+
+OrderedJson export_starts(ExportedStarts starts) {
+  OrderedJson list = OrderedJson::array();
+  for (const std::optional<world::StartPose>& start : starts) {
+    if (start) {
+      list.push_back(
+          {{"position", export_vector(start->position)}, {"angle", export_angle(start->angle)}});
+    }
+  }
+  return list;
 }
 
 void add_text(OrderedJson& object, const char* key, std::string_view text) {
@@ -112,8 +122,8 @@ OrderedJson export_body(const physics::BodyDefinition& body) {
   return object;
 }
 
-/// Omits the two bodies. `position` is the joint's present angle, travel or length.
-OrderedJson export_joint(const physics::JointDefinition& joint, Fixed position) {
+/// Omits the two bodies.
+OrderedJson export_joint(const physics::JointDefinition& joint) {
   using enum physics::JointType;
   constexpr auto kTypeNames =
       std::to_array<std::string_view>({"distance", "spring", "revolute", "prismatic", "weld"});
@@ -130,9 +140,7 @@ OrderedJson export_joint(const physics::JointDefinition& joint, Fixed position) 
     object["axis_angle"] = export_angle(joint.axis_angle);
   }
   if (joint.has_limits) {
-    // A new hinge counts its angle from the pose at its creation.
-    const Fixed offset = joint.type == kRevolute ? position : 0;
-    object["limits"] = export_vector({joint.lower_limit - offset, joint.upper_limit - offset});
+    object["limits"] = export_vector({joint.lower_limit, joint.upper_limit});
   }
   if (joint.motor_force_max != 0) {
     object["motor_speed"] = export_fixed(joint.motor_speed);
@@ -151,13 +159,30 @@ OrderedJson export_tags(const match::Definition& definition, match::BodySelector
   return tags;
 }
 
+/// Returns true if the fields `size` and `position` can give the zone's vertices.
+bool is_rectangle(const match::Zone& zone) {
+  if (zone.radius != 0 || zone.points.size() != 4) {
+    return false;
+  }
+  const physics::Vector2 lower = zone.points[0];
+  const physics::Vector2 upper = zone.points[2];
+  const auto [width, height] = upper - lower;
+  return zone.points[1] == physics::Vector2{upper.x, lower.y} &&
+         zone.points[3] == physics::Vector2{lower.x, upper.y} && std::min(width, height) > 0 &&
+         std::max(width, height) <= physics::kCoordinateMax && width % 2 == 0 && height % 2 == 0;
+}
+
 OrderedJson export_zone(const match::Zone& zone) {
   OrderedJson object = OrderedJson::object();
   add_text(object, "name", zone.name);
   if (zone.color) {
     object["color"] = fmt::format("#{:06x}", *zone.color);
   }
-  if (zone.radius == 0) {
+  if (is_rectangle(zone)) {
+    const physics::Vector2 size = zone.points[2] - zone.points[0];
+    object["size"] = {export_doubled(size.x / 2, 0), export_doubled(size.y / 2, 0)};
+    object["position"] = export_vector(zone.points[0] + physics::Vector2{size.x / 2, size.y / 2});
+  } else if (zone.radius == 0) {
     object["vertices"] = export_list(zone.points, export_vector);
   } else if (zone.points.size() == 1) {
     object["radius"] = export_fixed(zone.radius);
@@ -204,8 +229,7 @@ OrderedJson export_rule(const match::Definition& definition, const match::Rule& 
 }
 
 /// Removes the teams' own starts from the end of `starts`.
-OrderedJson export_teams(const match::Definition& definition,
-                         std::span<const world::StartPose>& starts) {
+OrderedJson export_teams(const match::Definition& definition, ExportedStarts& starts) {
   OrderedJson teams = OrderedJson::array();
   for (auto team = definition.teams.rbegin(); team != definition.teams.rend(); ++team) {
     OrderedJson object = {{"name", team->name}, {"color", fmt::format("#{:06x}", team->color)}};
@@ -224,8 +248,7 @@ OrderedJson export_teams(const match::Definition& definition,
   return teams;
 }
 
-OrderedJson export_match(const match::Definition& definition,
-                         std::span<const world::StartPose>& starts) {
+OrderedJson export_match(const match::Definition& definition, ExportedStarts& starts) {
   OrderedJson object = OrderedJson::object();
   add_text(object, "title", definition.title);
   add_text(object, "instructions", definition.instructions);
@@ -259,29 +282,20 @@ OrderedJson export_match(const match::Definition& definition,
   return object;
 }
 
-void add_objects(const world::World& world, OrderedJson& document) {
-  const world::EngineView engine = world.get_engine();
-  const auto match = world.find_match();
-  // By id, which is the order of their creation.
-  std::map<BodyId, OrderedJson> bodies;
+void add_objects(const world::Scene& scene, OrderedJson& document) {
+  OrderedJson bodies = export_list(scene.bodies, export_body);
   std::set<std::string> names;
-  for (physics::BodyIndex index = 0; index < engine.get_body_index_limit(); ++index) {
-    const BodyId id = engine.get_body_id(index);
-    if (id == BodyId{} || world.get_ownership().is_rover(id)) {
-      continue;
-    }
-    OrderedJson& body = bodies[id] = export_body(engine.get_body_definition(index));
-    add_text(body, "name", world.get_body_name(id));
-    names.emplace(world.get_body_name(id));
-    if (const OrderedJson tags =
-            match ? export_tags(match->definition, match->state.bodies.get_value(id).selector)
-                  : OrderedJson();
-        !tags.empty()) {
-      body["tags"] = tags;
+  for (const auto& [index, name] : scene.body_names) {
+    add_text(bodies[index], "name", name);
+    names.insert(name);
+  }
+  if (scene.match) {
+    for (const match::TaggedBody& body : scene.match->tagged_bodies) {
+      bodies[body.index]["tags"] = export_tags(*scene.match, body.tags);
     }
   }
   const auto require_name = [&](BodyId id) {
-    OrderedJson& body = bodies[id];
+    OrderedJson& body = bodies[id.value - 1];
     for (uint32_t number = id.value; !body.contains("name"); ++number) {
       if (const auto [name, is_new] = names.insert(fmt::format("body {}", number)); is_new) {
         body["name"] = *name;
@@ -289,48 +303,48 @@ void add_objects(const world::World& world, OrderedJson& document) {
     }
     return body["name"];
   };
-  OrderedJson joints = OrderedJson::array();
-  std::vector<JointId> joint_ids = engine.get_joint_ids();
-  std::ranges::sort(joint_ids);
-  for (const JointId id : joint_ids) {
-    const std::optional<physics::JointDefinition> joint = engine.find_joint(id);
-    if (joint && bodies.contains(joint->body_a) && bodies.contains(joint->body_b)) {
-      OrderedJson object = export_joint(*joint, engine.find_joint_position(id).value_or(0));
-      object["body_a"] = require_name(joint->body_a);
-      object["body_b"] = require_name(joint->body_b);
-      joints.push_back(std::move(object));
-    }
-  }
-  document["bodies"] = export_list(bodies, [](const auto& entry) { return entry.second; });
+  OrderedJson joints = export_list(scene.joints, [&](const physics::JointDefinition& joint) {
+    OrderedJson object = export_joint(joint);
+    object["body_a"] = require_name(joint.body_a);
+    object["body_b"] = require_name(joint.body_b);
+    return object;
+  });
+  document["bodies"] = std::move(bodies);
   document["joints"] = std::move(joints);
 }
 
 }  // namespace
 
 Result<std::string> export_scene(const world::World& world) {
-  const Result<world::Scene> scene = world.find_scene_bytes().and_then(world::decode_scene);
+  const Result<world::Scene> scene = capture_scene(world);
   TICKARENA_RETURN_IF_ERROR(scene);
-  const world::Controls& controls = world.get_controls();
   OrderedJson document = {{"gravity", export_vector(scene->settings.gravity)},
                           {"linear_damping", export_fixed(scene->settings.linear_damping)},
                           {"angular_damping", export_fixed(scene->settings.angular_damping)},
                           {"bounds", export_rectangle(scene->bounds)},
                           {"starts_asleep", scene->starts_asleep},
                           {"permissions",
-                           {{"can_move_unowned", controls.permissions.can_move_unowned},
-                            {"can_move_others", controls.permissions.can_move_others},
-                            {"can_remove_others", controls.permissions.can_remove_others},
-                            {"body_quota", controls.permissions.body_quota},
-                            {"joint_quota", controls.permissions.joint_quota},
-                            {"is_drive_only", controls.is_drive_only}}},
+                           {{"can_move_unowned", scene->permissions.can_move_unowned},
+                            {"can_move_others", scene->permissions.can_move_others},
+                            {"can_remove_others", scene->permissions.can_remove_others},
+                            {"body_quota", scene->permissions.body_quota},
+                            {"joint_quota", scene->permissions.joint_quota},
+                            {"is_drive_only", scene->is_drive_only}}},
                           {"rover_area", export_rectangle(scene->rovers.area)}};
-  std::span<const world::StartPose> starts = scene->rovers.start_poses;
+  std::vector<std::optional<world::StartPose>> usable_starts;
+  for (const Result<void>& result : check_rover_starts(*scene)) {
+    const world::StartPose& start = scene->rovers.start_poses[usable_starts.size()];
+    usable_starts.push_back(result ? std::optional(start) : std::nullopt);
+  }
+  ExportedStarts starts = usable_starts;
   if (scene->match) {
     document["match"] = export_match(*scene->match, starts);
   }
   document["rover_starts"] = export_starts(starts);
-  add_objects(world, document);
-  return document.dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
+  add_objects(*scene, document);
+  std::string text = document.dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
+  TICKARENA_RETURN_IF_ERROR(compile_scene(text));
+  return text;
 }
 
 }  // namespace tickarena::scene

@@ -87,7 +87,7 @@ Bytes encode_match_state(const WorldState& state) {
   Bytes bytes;
   if (state.match) {
     ByteWriter writer(bytes);
-    write_match_state(writer, *state.match);
+    write_match_state(writer, state.engine.get_version(), *state.match);
   }
   return bytes;
 }
@@ -148,7 +148,7 @@ Result<CurrentWorld> CurrentWorld::load(ByteView checkpoint) {
   state.rover_starts.read(reader);
   const bool has_stepped = read_bool(reader);
   if (scene->match) {
-    read_match_state(reader, *scene->match, state.match.emplace());
+    read_match_state(reader, *version, *scene->match, state.match.emplace());
   }
   if (reader.has_failed()) {
     return make_error(ErrorCode::kCorruptData,

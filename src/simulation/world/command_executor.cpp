@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "simulation/world/attendance.hpp"
 #include "simulation/world/object_changes.hpp"
 #include "simulation/world/population.hpp"
 
@@ -66,7 +67,8 @@ void CommandExecutor::execute_command(const TickCommand& command) {
 
 CommandExecutor::Outcome CommandExecutor::decode_and_apply(ByteView data) {
   const Result<Command> command = decode_command(data);
-  if (!command || sender_.value == 0) {
+  if (!command || sender_.value == 0 ||
+      (lists_absences(*command) && state_.engine.get_version() < 5)) {
     return unexpected(kInvalid);
   }
   if (!is_teacher_ && state_.ownership.blocked_participants.contains(sender_)) {
@@ -79,8 +81,13 @@ CommandExecutor::Outcome CommandExecutor::decode_and_apply(ByteView data) {
   if (!state_.match && requires_match(*command)) {
     return unexpected(kNotInScene);
   }
-  if (state_.match && !is_teacher_ && !get_match().permits_command(sender_, *command)) {
-    return unexpected(kWrongPhase);
+  if (state_.match && !is_teacher_) {
+    if (is_return_to_play(*command)) {
+      Attendance(state_, events_).admit_student(sender_);
+    }
+    if (!get_match().permits_command(sender_, *command)) {
+      return unexpected(kWrongPhase);
+    }
   }
   return std::visit([this](const auto& fields) { return apply(fields); }, *command);
 }
@@ -96,12 +103,16 @@ CommandExecutor::Outcome CommandExecutor::apply(const ClaimTeamRoverCommand& com
   if (state_.ownership.rovers.get_size() >= kRoverCountMax) {
     return unexpected(kArenaFull);
   }
-  const Result<BodyId> body_id =
-      state_.match ? get_match().add_rover(sender_, command.team) : create_rover(sender_, state_);
+  const Result<BodyId> body_id = state_.match
+                                     ? get_match().add_rover(sender_, command.team, is_teacher_)
+                                     : create_rover(sender_, state_);
   if (!body_id) {
     return unexpected(convert_engine_error(body_id.error()));
   }
   events_.added_bodies.push_back(*body_id);
+  if (state_.match && is_teacher_) {
+    Attendance(state_, events_).record_teacher(sender_);
+  }
   return body_id->value;
 }
 
@@ -296,6 +307,11 @@ CommandExecutor::Outcome CommandExecutor::apply(const SingleStepCommand& /*comma
 }
 
 CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/) {
+  return reset_world({});
+}
+
+CommandExecutor::Outcome CommandExecutor::reset_world(
+    std::span<const ParticipantRange> absent_participants) {
   if (state_.tick < state_.counters.next_reset_tick) {
     return unexpected(kTooFrequent);
   }
@@ -310,6 +326,12 @@ CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/)
   }
   if (state_.match) {
     get_match().enter_lobby();
+    // The sender's rover may be older than engine version 5. The only participant of an offline
+    // simulation is a student, who also resets the world.
+    if (state_.engine.get_version() >= 5 && state_.ownership.rovers.get_size() > 1) {
+      state_.match->teachers.assign(sender_, 1);
+    }
+    Attendance(state_, events_).select_players(absent_participants);
   }
   events_.is_reset = true;
   return 0;
@@ -383,12 +405,12 @@ CommandExecutor::Outcome CommandExecutor::apply(const SetGripperCommand& command
   return get_match().set_gripper(sender_, command.is_closed);
 }
 
-CommandExecutor::Outcome CommandExecutor::apply(const StartRoundCommand& /*command*/) {
+CommandExecutor::Outcome CommandExecutor::apply(const StartRoundCommand& command) {
   const match::Phase phase = state_.match->scoreboard.status.phase;
   if (phase == match::Phase::kCountdown || phase == match::Phase::kRunning) {
     return unexpected(kWrongPhase);
   }
-  return apply(ResetCommand{}).map([&](uint32_t /*value*/) {
+  return reset_world(command.absent_participants).map([&](uint32_t /*value*/) {
     get_match().start_countdown();
     return state_.match->scoreboard.status.round;
   });
@@ -413,6 +435,15 @@ CommandExecutor::Outcome CommandExecutor::apply(const SetTeamCommand& command) {
 CommandExecutor::Outcome CommandExecutor::apply(const AnnounceNamesCommand& /*command*/) {
   ++state_.match->scoreboard.status.names_revision;
   return 0;
+}
+
+bool CommandExecutor::is_return_to_play(const Command& command) const {
+  if (std::holds_alternative<DriveCommand>(command)) {
+    const match::Phase phase = state_.match->scoreboard.status.phase;
+    return state_.scene->match->get_permissions(phase).can_drive && is_driving_command(command);
+  }
+  return std::holds_alternative<ClaimRoverCommand>(command) ||
+         std::holds_alternative<ClaimTeamRoverCommand>(command);
 }
 
 bool CommandExecutor::is_driving_command(const Command& command) const {

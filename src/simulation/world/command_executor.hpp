@@ -24,6 +24,9 @@ class CommandExecutor {
   using BodyLookup = tl::expected<BodyId, CommandStatus>;
 
   Outcome decode_and_apply(ByteView data);
+  Outcome reset_world(std::span<const ParticipantRange> absent_participants);
+  /// Returns true if `command` shows that a student who waits is ready to play.
+  [[nodiscard]] bool is_return_to_play(const Command& command) const;
 
   Outcome apply(const ClaimRoverCommand& command);
   Outcome apply(const ForceCommand& command);

@@ -6,6 +6,7 @@
 
 #include "base/random.hpp"
 #include "simulation/formats/fixed_math.hpp"
+#include "simulation/world/attendance.hpp"
 #include "simulation/world/object_changes.hpp"
 #include "simulation/world/population.hpp"
 #include "simulation/world/zone_tracking.hpp"
@@ -52,13 +53,18 @@ match::TeamNumber MatchController::select_smallest_team() const {
   }
   std::vector<uint32_t> sizes(definition_.teams.size() + 1);
   for (const Player& player : scoreboard_.players) {
-    sizes[player.team] += state_.ownership.rovers.contains(player.id) ? 1 : 0;
+    // An excluded player's rover has no start.
+    const BodyId rover_id = state_.ownership.rovers.get_value(player.id);
+    if (state_.rover_starts.contains(rover_id) && !state_.match->teachers.contains(player.id)) {
+      ++sizes[player.team];
+    }
   }
   return static_cast<match::TeamNumber>(std::min_element(sizes.begin() + 1, sizes.end()) -
                                         sizes.begin());
 }
 
-Result<BodyId> MatchController::add_rover(ParticipantId participant_id, match::TeamNumber team) {
+Result<BodyId> MatchController::add_rover(ParticipantId participant_id, match::TeamNumber team,
+                                          bool is_teacher) {
   std::vector<Player>& players = scoreboard_.players;
   if (participant_id.value >= match::kInheritedIdOffset || team > definition_.teams.size()) {
     return make_error(ErrorCode::kInvalidArgument, "participant_id={} cannot join team={}",
@@ -69,6 +75,9 @@ Result<BodyId> MatchController::add_rover(ParticipantId participant_id, match::T
   if (is_new) {
     if (players.size() >= match::kPlayerCountMax) {
       return make_error(ErrorCode::kLimitExceeded, "the round has {} players", players.size());
+    }
+    if (!is_teacher) {
+      Attendance(state_, events_).exclude_teachers();
     }
     const bool can_join = definition_.get_permissions(scoreboard_.status.phase).can_join;
     position = players.insert(
@@ -111,6 +120,9 @@ MatchController::Outcome MatchController::set_team(const SetTeamCommand& command
   }
   if (scoreboard_.status.phase != Phase::kLobby) {
     return tl::unexpected(CommandStatus::kWrongPhase);
+  }
+  if (state_.match->teachers.contains(player->id) && !player->is_playing()) {
+    return tl::unexpected(CommandStatus::kNotPermitted);
   }
   player->team = command.team;
   // Without room, the rover moves with the next round.

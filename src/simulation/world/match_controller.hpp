@@ -21,7 +21,8 @@ class MatchController {
 
   /// Creates the rover of a participant who has none. A player keeps their team; a new one joins
   /// `team`, or the smallest team if that is 0.
-  [[nodiscard]] Result<BodyId> add_rover(ParticipantId participant_id, match::TeamNumber team);
+  [[nodiscard]] Result<BodyId> add_rover(ParticipantId participant_id, match::TeamNumber team,
+                                         bool is_teacher);
   /// Follows the removal of the participant's rover. Their row stays until the round is archived.
   void withdraw_player(ParticipantId participant_id);
   Outcome set_team(const SetTeamCommand& command);
@@ -45,8 +46,9 @@ class MatchController {
     return scoreboard_.get_clock(state_.engine.get_step_count());
   }
 
- private:
   [[nodiscard]] match::TeamNumber select_smallest_team() const;
+
+ private:
   /// Returns id 0 if no free body is within reach of `point`.
   [[nodiscard]] BodyId find_grippable_body(physics::Vector2 point) const;
   void release_grip(ParticipantId participant_id);

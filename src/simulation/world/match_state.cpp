@@ -8,7 +8,7 @@
 namespace tickarena::world {
 namespace {
 
-/// Calls `visit` with each FlatMap of `state`.
+/// Calls `visit` with each FlatMap that `state` has in every engine version.
 template <typename State, typename Visitor>
 void visit_maps(State& state, Visitor visit) {
   visit(state.bodies);
@@ -39,10 +39,11 @@ uint64_t update_match_hash(MatchState& state) {
   state.has_scoreboard_changed = std::exchange(state.scoreboard_hash, hash) != hash;
   hash += state.past_rounds_hash;
   visit_maps(state, [&](const auto& map) { hash = hash_bytes(map.get_bytes(), hash); });
-  return hash;
+  return state.teachers.get_size() != 0 ? hash_bytes(state.teachers.get_bytes(), hash) : hash;
 }
 
-void write_match_state(ByteWriter& writer, const MatchState& state) {
+void write_match_state(ByteWriter& writer, physics::EngineVersion version,
+                       const MatchState& state) {
   match::write_scoreboard(writer, state.scoreboard);
   writer.write(static_cast<uint32_t>(state.past_rounds.size()));
   for (const auto& round : state.past_rounds) {
@@ -50,9 +51,13 @@ void write_match_state(ByteWriter& writer, const MatchState& state) {
   }
   writer.write(state.past_rounds_hash);
   visit_maps(state, [&](const auto& map) { map.write(writer); });
+  if (version >= 5) {
+    state.teachers.write(writer);
+  }
 }
 
-void read_match_state(ByteReader& reader, const match::Definition& definition, MatchState& state) {
+void read_match_state(ByteReader& reader, physics::EngineVersion version,
+                      const match::Definition& definition, MatchState& state) {
   state.scoreboard = match::read_scoreboard(reader, definition);
   for (uint32_t count = read_count(reader, kPastRoundCountMax); count > 0; --count) {
     state.past_rounds.push_back(
@@ -60,6 +65,9 @@ void read_match_state(ByteReader& reader, const match::Definition& definition, M
   }
   state.past_rounds_hash = reader.read<uint64_t>();
   visit_maps(state, [&](auto& map) { map.read(reader); });
+  if (version >= 5) {
+    state.teachers.read(reader);
+  }
 }
 
 bool is_valid_match_state(const WorldState& state) {
@@ -96,6 +104,7 @@ void convert_to_fork(MatchState& state) {
   state.firing_clocks.erase_if(
       [](const auto& entry) { return entry.key.participant_id.value != 0; });
   state.grips = {};
+  state.teachers = {};
 }
 
 }  // namespace tickarena::world

@@ -59,6 +59,8 @@ struct MatchState {
   /// The clock at which a counter rule fired. It fires once per round and subject.
   FlatMap<RuleSubject, uint32_t> firing_clocks;
   FlatMap<JointId, ParticipantId> grips;
+  /// The players who are teachers, from engine version 5 on. Each value is 1.
+  FlatMap<ParticipantId, uint32_t> teachers;
 
   // The fields below affect no later tick.
   /// All events of the last tick.
@@ -94,9 +96,10 @@ struct WorldState;
 
 /// Also updates the hashes in `state`, and their flags.
 [[nodiscard]] uint64_t update_match_hash(MatchState& state);
-void write_match_state(ByteWriter& writer, const MatchState& state);
+void write_match_state(ByteWriter& writer, physics::EngineVersion version, const MatchState& state);
 /// Accepts untrusted bytes. The caller also checks the world with is_valid_match_state().
-void read_match_state(ByteReader& reader, const match::Definition& definition, MatchState& state);
+void read_match_state(ByteReader& reader, physics::EngineVersion version,
+                      const match::Definition& definition, MatchState& state);
 [[nodiscard]] bool is_valid_match_state(const WorldState& state);
 /// Keeps all scores, and detaches them from the participants of the fork's source.
 void convert_to_fork(MatchState& state);

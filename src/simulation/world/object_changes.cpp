@@ -8,9 +8,12 @@
 namespace tickarena::world {
 namespace {
 
-void detach_body(BodyId body_id, physics::BodyIndex index, WorldState& state, TickEvents& events) {
+void detach_body(BodyId body_id, physics::BodyIndex index, bool keeps_scene_joints,
+                 WorldState& state, TickEvents& events) {
   for (const JointId joint_id : state.engine.get_joint_ids(index)) {
-    remove_joint(joint_id, state, events);
+    if (!keeps_scene_joints || !is_scene_joint(joint_id, state)) {
+      remove_joint(joint_id, state, events);
+    }
   }
   state.holds.erase_if([&](const auto& entry) { return entry.key.body_id == body_id; });
 }
@@ -21,7 +24,7 @@ void remove_body(BodyId body_id, WorldState& state, TickEvents& events) {
   physics::Engine& engine = state.engine;
   Ownership& ownership = state.ownership;
   const physics::BodyIndex index = *engine.find_body(body_id);
-  detach_body(body_id, index, state, events);
+  detach_body(body_id, index, /*keeps_scene_joints=*/false, state, events);
   if (engine.get_body_definition(index).type != physics::BodyType::kDynamic) {
     --state.counters.non_dynamic_body_count;
   }
@@ -53,13 +56,23 @@ void remove_joint(JointId joint_id, WorldState& state, TickEvents& events) {
   events.removed_joints.push_back(joint_id);
 }
 
+bool is_scene_joint(JointId joint_id, const WorldState& state) {
+  const physics::JointDefinition joint = *state.engine.find_joint(joint_id);
+  const uint32_t first_id = state.counters.first_scene_body_id.value;
+  return !state.ownership.joint_owners.contains(joint_id) &&
+         std::ranges::binary_search(
+             state.scene->joined_indices,
+             std::pair(joint.body_a.value - first_id, joint.body_b.value - first_id));
+}
+
 Result<void> relocate_body(BodyId body_id, const StartPose& pose, WorldState& state,
                            TickEvents& events) {
   const physics::BodyIndex index = *state.engine.find_body(body_id);
   TICKARENA_RETURN_IF_ERROR(state.engine.validate_position(index, pose.position));
-  detach_body(body_id, index, state, events);
+  detach_body(body_id, index, /*keeps_scene_joints=*/state.engine.get_version() >= 5, state,
+              events);
   // Fails only for a static body, which is still where the scene put it.
-  std::ignore = state.engine.set_pose(index, {pose.position, pose.angle});
+  std::ignore = state.engine.set_pose(index, {pose.position, pose.angle}, /*permits_joints=*/true);
   if (state.match) {
     reset_zones(body_id, state);
   }

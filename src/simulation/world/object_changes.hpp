@@ -9,8 +9,11 @@ namespace tickarena::world {
 void remove_body(BodyId body_id, WorldState& state, TickEvents& events);
 void remove_joint(JointId joint_id, WorldState& state, TickEvents& events);
 
-/// Puts a body at `pose`, at rest and without its joints and held commands. Returns the error of
-/// Engine::validate_position().
+/// Returns true if the scene of a match created the joint.
+[[nodiscard]] bool is_scene_joint(JointId joint_id, const WorldState& state);
+
+/// Puts a body at `pose`, at rest and without its held commands and joints, except for those of the
+/// scene from engine version 5 on. Returns the error of Engine::validate_position().
 [[nodiscard]] Result<void> relocate_body(BodyId body_id, const StartPose& pose, WorldState& state,
                                          TickEvents& events);
 

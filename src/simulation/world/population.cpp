@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 #include <cstdlib>
+#include <set>
 
 #include "base/random.hpp"
 #include "simulation/formats/fixed_math.hpp"
@@ -22,6 +23,14 @@ StartPose draw_pose(const Rectangle& area, Random& random) {
 
 bool has_clearance(const WorldState& state, const StartPose& pose, BodyId ignored_id = {}) {
   return !state.engine.overlaps_circle(pose.position, kRoverClearance, ignored_id);
+}
+
+/// From engine version 5 on, a start needs room only for the rover's outline, which is what a scene
+/// document must give it.
+bool is_start_free(const WorldState& state, const StartPose& pose, BodyId ignored_id = {}) {
+  return has_clearance(state, pose, ignored_id) ||
+         (state.engine.get_version() >= 5 &&
+          !overlaps_rover_outline(state.engine, ignored_id, pose));
 }
 
 /// Returns null if `owner` has no team.
@@ -51,11 +60,81 @@ std::optional<RoverStart> find_listed_start(const WorldState& state, Participant
         (team != nullptr && index - team->first_start_index >= team->start_count)) {
       continue;
     }
-    if (has_clearance(state, poses[index], ignored_id)) {
+    if (is_start_free(state, poses[index], ignored_id)) {
       placement_count += offset + 1;
       return RoverStart{poses[index], index};
     }
     ++attempt_count;
+  }
+  return std::nullopt;
+}
+
+/// Returns the zones of the rules for rovers that contain `position`.
+uint32_t find_rover_zones(const match::Definition& definition, physics::Vector2 position) {
+  uint32_t zones = 0;
+  for (const match::Rule& rule : definition.rules) {
+    if (is_zone_trigger(rule.trigger) && rule.selector == match::kRoverSelector &&
+        contains_point(definition.zones[rule.zone_index], position)) {
+      zones |= 1U << rule.zone_index;
+    }
+  }
+  return zones;
+}
+
+/// Returns true if the ray reaches its `length` past a few movable bodies and no static one.
+bool has_line_of_sight(const physics::Engine& engine, physics::Vector2 origin,
+                       physics::Angle direction, physics::Fixed length) {
+  constexpr int kBodyCountMax = 8;
+  constexpr physics::Fixed kEntryDepth = physics::to_fixed(0.01);
+  for (int count = 0; count <= kBodyCountMax; ++count) {
+    const std::optional<physics::RayHit> hit = engine.cast_ray(origin, direction, length);
+    if (!hit) {
+      return true;
+    }
+    if (engine.get_mass(*engine.find_body(hit->body_id)) == 0) {
+      return false;
+    }
+    const physics::Fixed distance = std::min(hit->distance + kEntryDepth, length);
+    origin = origin + physics::rotate({distance, 0}, physics::compute_rotation(direction));
+    length -= distance;
+  }
+  return false;
+}
+
+/// Returns a free pose in `area` for a player who finds all `starts` occupied. It has the angle and
+/// the zones of one of them. Unless the scene restricts the area, it is also near that start.
+std::optional<StartPose> find_comparable_pose(const WorldState& state,
+                                              std::span<const StartPose> starts,
+                                              const Rectangle& area, BodyId ignored_id,
+                                              Random& random) {
+  constexpr uint32_t kAttemptCount = 256;
+  constexpr physics::Fixed kDistanceIncrement = physics::to_fixed(0.05);
+  const match::Definition& definition = *state.scene->match;
+  for (uint32_t attempt = 0; attempt < kAttemptCount && !starts.empty(); ++attempt) {
+    const StartPose* start = &starts[random.draw_below(starts.size())];
+    StartPose pose = draw_pose(area, random);
+    const auto direction = static_cast<physics::Angle>(random.draw());
+    const auto distance =
+        static_cast<physics::Fixed>(2 * kRoverClearance + attempt * kDistanceIncrement);
+    const bool is_near_start = area == state.scene->bounds;
+    if (is_near_start) {
+      pose.position =
+          start->position + physics::rotate({distance, 0}, physics::compute_rotation(direction));
+    }
+    if (!area.contains(pose.position) || !has_clearance(state, pose, ignored_id)) {
+      continue;
+    }
+    if (!is_near_start) {
+      start = &*std::ranges::min_element(starts, {}, [&](const StartPose& candidate) {
+        return dot(candidate.position - pose.position, candidate.position - pose.position);
+      });
+    } else if (!has_line_of_sight(state.engine, start->position, direction, distance)) {
+      continue;
+    }
+    if (find_rover_zones(definition, pose.position) ==
+        find_rover_zones(definition, start->position)) {
+      return StartPose{pose.position, start->angle};
+    }
   }
   return std::nullopt;
 }
@@ -74,13 +153,24 @@ RoverStart select_start(const WorldState& state, ParticipantId owner, uint32_t& 
   const Rectangle area = team != nullptr ? Rectangle{team->area_minimum, team->area_maximum}
                                          : state.scene->rovers.area;
   Random random(placement_count++);
+  if (state.match && state.engine.get_version() >= 5) {
+    std::span<const StartPose> starts = state.scene->rovers.start_poses;
+    if (team != nullptr) {
+      starts = starts.subspan(team->first_start_index, team->start_count);
+    }
+    if (const auto pose = find_comparable_pose(state, starts, area, ignored_id, random)) {
+      return {*pose};
+    }
+  }
   StartPose pose = draw_pose(area, random);
   for (uint32_t attempt = 1;
        attempt < kRandomPoseAttemptCount && !has_clearance(state, pose, ignored_id); ++attempt) {
     pose = draw_pose(area, random);
   }
-  if (team != nullptr && team->start_count != 0) {
-    pose.angle = state.scene->rovers.start_poses[team->first_start_index].angle;
+  if (const auto& starts = state.scene->rovers.start_poses;
+      team != nullptr ? team->start_count != 0
+                      : state.match && state.engine.get_version() >= 5 && !starts.empty()) {
+    pose.angle = starts[team != nullptr ? team->first_start_index : 0].angle;
   }
   return {pose};
 }
@@ -109,46 +199,15 @@ RoverStart select_creation_start(WorldState& state, ParticipantId owner) {
   return start;
 }
 
-/// Returns true if another body reaches into the outline that the rover would have at `pose`.
-bool overlaps_rover_outline(const WorldState& state, BodyId rover_id, const StartPose& pose) {
-  constexpr physics::Vector2 kHalfExtents = kRoverDefinition.shape.half_extents;
-  constexpr physics::Fixed kInsetMax = std::min(kHalfExtents.x, kHalfExtents.y);
-  constexpr physics::Fixed kOverlapTolerance = kInsetMax / 16;
-  const physics::Vector2 rotation = physics::compute_rotation(pose.angle);
-  // Inscribed circles of decreasing radius cover each corner.
-  for (const physics::Fixed inset : {kInsetMax, kInsetMax / 3, kInsetMax / 9}) {
-    const auto [x, y] = kHalfExtents - physics::Vector2{inset, inset};
-    for (const physics::Vector2 center : {physics::Vector2{x, y}, {-x, y}, {x, -y}, {-x, -y}}) {
-      if (state.engine.overlaps_circle(pose.position + physics::rotate(center, rotation),
-                                       inset - kOverlapTolerance, rover_id)) {
-        return true;
-      }
-    }
-  }
-  return state.engine.overlaps_circle(pose.position, kInsetMax - kOverlapTolerance, rover_id);
-}
-
-/// Returns a free pose on the lower or upper edge of the scene's bounds if `owner` waits for the
-/// end of a round. At its start, the rover would be an obstacle for the players.
+/// At its start, the rover of an `owner` who waits for the end of a round would be an obstacle.
 std::optional<StartPose> find_waiting_pose(const WorldState& state, ParticipantId owner) {
-  constexpr physics::Fixed kInset = physics::to_fixed(0.6);
   const match::Player* player = state.match ? state.match->scoreboard.find_player(owner) : nullptr;
-  const Rectangle& bounds = state.scene->bounds;
   if (state.engine.get_version() < 5 || player == nullptr ||
       player->status != match::PlayerStatus::kWaiting ||
-      state.match->scoreboard.status.phase == match::Phase::kFinished ||
-      bounds.minimum.y + kInset > bounds.maximum.y - kInset) {
+      state.match->scoreboard.status.phase == match::Phase::kFinished) {
     return std::nullopt;
   }
-  for (const physics::Fixed y : {bounds.minimum.y + kInset, bounds.maximum.y - kInset}) {
-    for (physics::Fixed x = bounds.minimum.x + kInset; x <= bounds.maximum.x - kInset;
-         x += 2 * kInset) {
-      if (const StartPose pose{{x, y}}; has_clearance(state, pose)) {
-        return pose;
-      }
-    }
-  }
-  return std::nullopt;
+  return find_edge_pose(state, {});
 }
 
 /// The rover appears at `pose` if that is set, and otherwise at its `start`.
@@ -186,6 +245,43 @@ Result<void> transform_anchor(const physics::BodyDefinition& source, physics::Ve
 
 }  // namespace
 
+bool overlaps_rover_outline(const physics::Engine& engine, BodyId rover_id, const StartPose& pose) {
+  constexpr physics::Vector2 kHalfExtents = kRoverDefinition.shape.half_extents;
+  constexpr physics::Fixed kInsetMax = std::min(kHalfExtents.x, kHalfExtents.y);
+  constexpr physics::Fixed kOverlapTolerance = kInsetMax / 16;
+  const physics::Vector2 rotation = physics::compute_rotation(pose.angle);
+  // Inscribed circles of decreasing radius cover each corner.
+  for (const physics::Fixed inset : {kInsetMax, kInsetMax / 3, kInsetMax / 9}) {
+    const auto [x, y] = kHalfExtents - physics::Vector2{inset, inset};
+    for (const physics::Vector2 center : {physics::Vector2{x, y}, {-x, y}, {x, -y}, {-x, -y}}) {
+      if (engine.overlaps_circle(pose.position + physics::rotate(center, rotation),
+                                 inset - kOverlapTolerance, rover_id)) {
+        return true;
+      }
+    }
+  }
+  return engine.overlaps_circle(pose.position, kInsetMax - kOverlapTolerance, rover_id);
+}
+
+std::optional<StartPose> find_edge_pose(const WorldState& state, BodyId rover_id) {
+  constexpr physics::Fixed kInset = physics::to_fixed(0.6);
+  constexpr int kPosesPerEdgeMax = 256;
+  const Rectangle& bounds = state.scene->bounds;
+  if (bounds.minimum.y + kInset > bounds.maximum.y - kInset) {
+    return std::nullopt;
+  }
+  for (const physics::Fixed y : {bounds.minimum.y + kInset, bounds.maximum.y - kInset}) {
+    StartPose pose{{bounds.minimum.x + kInset, y}};
+    for (int count = 0; count < kPosesPerEdgeMax && pose.position.x <= bounds.maximum.x - kInset;
+         ++count, pose.position.x += 2 * kInset) {
+      if (has_clearance(state, pose, rover_id)) {
+        return pose;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::shared_ptr<const StoredScene> store_scene(ByteView bytes, const Scene& scene) {
   StoredScene stored{Bytes(bytes),
                      scene.bounds,
@@ -194,9 +290,19 @@ std::shared_ptr<const StoredScene> store_scene(ByteView bytes, const Scene& scen
                      static_cast<uint32_t>(scene.bodies.size()),
                      scene.match};
   if (scene.match) {
+    std::set<uint32_t> indices;
     for (const match::TaggedBody& tagged : scene.match->tagged_bodies) {
-      const physics::BodyDefinition& body = scene.bodies[tagged.index];
-      stored.tagged_poses.assign(tagged.index, {body.position, body.angle});
+      indices.insert(tagged.index);
+    }
+    for (const physics::JointDefinition& joint : scene.joints) {
+      indices.insert({joint.body_a.value - 1, joint.body_b.value - 1});
+      stored.joined_indices.emplace_back(joint.body_a.value - 1, joint.body_b.value - 1);
+    }
+    std::ranges::sort(stored.joined_indices);
+    for (const uint32_t index : indices) {
+      const physics::BodyDefinition& body = scene.bodies[index];
+      stored.body_starts.assign(
+          index, {{body.position, body.angle}, body.velocity, body.angular_velocity});
     }
   }
   return std::make_shared<const StoredScene>(std::move(stored));
@@ -271,7 +377,7 @@ Result<void> restore_rovers(const WorldState& previous, WorldState& state) {
     const RoverStart start = previous.rover_starts.get_value(rover_id);
     const bool is_usable = previous.rover_starts.contains(rover_id) &&
                            (start.index != RoverStart::kUnlisted) == is_listed &&
-                           has_clearance(state, start.pose);
+                           is_start_free(state, start.pose);
     return is_usable ? std::optional(start) : std::nullopt;
   };
   TICKARENA_RETURN_IF_ERROR(create_missing_rovers(
@@ -291,13 +397,30 @@ Result<void> restore_rovers(const WorldState& previous, WorldState& state) {
   return {};
 }
 
+bool can_take_listed_start(BodyId rover_id, const WorldState& state) {
+  uint32_t placement_count = state.counters.placement_count;
+  return state.rover_starts.get_value(rover_id).index == RoverStart::kUnlisted &&
+         find_listed_start(state, state.ownership.body_owners.get_value(rover_id),
+                           /*is_shared=*/false, placement_count, rover_id);
+}
+
+std::optional<StartPose> find_free_own_start(BodyId rover_id, const WorldState& state) {
+  const StartPose start = state.rover_starts.get_value(rover_id).pose;
+  return state.rover_starts.contains(rover_id) && is_start_free(state, start, rover_id)
+             ? std::optional(start)
+             : std::nullopt;
+}
+
 std::optional<StartPose> select_return_pose(BodyId rover_id, const WorldState& state) {
+  if (const auto start = find_free_own_start(rover_id, state)) {
+    return start;
+  }
   std::optional<StartPose> other_start;
   // A start may be closer to a wall than kRoverClearance, so the outline is the last resort.
   for (const bool needs_clearance : {true, false}) {
     const auto is_free = [&](const StartPose& pose) {
       return needs_clearance ? has_clearance(state, pose, rover_id)
-                             : !overlaps_rover_outline(state, rover_id, pose);
+                             : !overlaps_rover_outline(state.engine, rover_id, pose);
     };
     if (const StartPose start = state.rover_starts.get_value(rover_id).pose;
         state.rover_starts.contains(rover_id) && is_free(start)) {

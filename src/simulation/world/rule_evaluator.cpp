@@ -1,12 +1,12 @@
 #include "simulation/world/rule_evaluator.hpp"
 
-#include <tuple>
+#include <algorithm>
 #include <utility>
 
 #include "simulation/formats/fixed_math.hpp"
+#include "simulation/world/body_returner.hpp"
 #include "simulation/world/match_controller.hpp"
 #include "simulation/world/object_changes.hpp"
-#include "simulation/world/population.hpp"
 #include "simulation/world/zone_tracking.hpp"
 
 namespace tickarena::world {
@@ -29,7 +29,7 @@ class RuleEvaluator {
     }
     // These come last, so that everything that happened in the step counts.
     if (returns_rovers_) {
-      return_rovers();
+      returner_.return_rovers();
     }
     if (ends_round_ || (has_stopped_player_ && controller_.has_too_few_players()) ||
         (definition_.duration_steps != 0 && clock_ >= definition_.duration_steps)) {
@@ -93,7 +93,9 @@ class RuleEvaluator {
   /// Returns true only the first time in a round.
   bool reaches_threshold(const RuleSubject& key, const match::Counters& counters) {
     const match::CounterValue& threshold = *definition_.rules[key.rule_index].counter;
-    if (counters[threshold.counter_index] < threshold.value ||
+    const int32_t counter = counters[threshold.counter_index];
+    const bool counts_down = threshold.value < 0 && state_.engine.get_version() >= 5;
+    if ((counts_down ? counter > threshold.value : counter < threshold.value) ||
         state_.match->firing_clocks.contains(key)) {
       return false;
     }
@@ -135,7 +137,11 @@ class RuleEvaluator {
         run_action(action.type, subject);
       }
     }
-    if (!rule.event_name.empty()) {
+    // The event would announce a score that nobody got.
+    const bool lacks_player = state_.engine.get_version() >= 5 && subject.team == 0 &&
+                              subject.player == nullptr &&
+                              std::ranges::any_of(rule.actions, match::needs_subject);
+    if (!rule.event_name.empty() && !lacks_player) {
       controller_.add_event(event);
     }
   }
@@ -164,7 +170,7 @@ class RuleEvaluator {
     returns_rovers_ |= type == kReturnRovers;
     ends_round_ |= type == kEndRound;
     if (type == kReturnBody && has_body) {
-      return_body(subject.body_id);
+      returner_.return_body(subject.body_id);
     } else if (type == kRemoveBody && has_body) {
       remove_body(subject.body_id, state_, events_);
     } else if ((type == kFinish || type == kEliminate) && subject.player != nullptr &&
@@ -172,31 +178,6 @@ class RuleEvaluator {
       controller_.stop_player(*subject.player, type == kFinish ? match::PlayerStatus::kFinished
                                                                : match::PlayerStatus::kEliminated);
       has_stopped_player_ = true;
-    }
-  }
-
-  /// A body without room stays where it is.
-  void return_body(BodyId body_id) {
-    std::optional<StartPose> pose;
-    if (state_.ownership.is_rover(body_id)) {
-      pose = select_return_pose(body_id, state_);
-    } else {
-      pose = state_.scene->tagged_poses.get_value(body_id.value -
-                                                  state_.counters.first_scene_body_id.value);
-      TrackedBody body = state_.match->bodies.get_value(body_id);
-      body.participant_id = {};
-      state_.match->bodies.assign(body_id, body);
-    }
-    if (pose) {
-      std::ignore = relocate_body(body_id, *pose, state_, events_);
-    }
-  }
-
-  void return_rovers() {
-    for (const auto& [rover_id, start] : state_.rover_starts.get_entries()) {
-      if (state_.ownership.is_rover(rover_id)) {
-        std::ignore = relocate_body(rover_id, start.pose, state_, events_);
-      }
     }
   }
 
@@ -215,6 +196,7 @@ class RuleEvaluator {
   const match::Definition& definition_;
   match::Scoreboard& scoreboard_;
   MatchController controller_;
+  BodyReturner returner_{state_, events_};
   uint32_t clock_;
   std::vector<ZoneCrossing> crossings_;
   bool returns_rovers_ = false;

@@ -21,6 +21,12 @@ struct TickCommand {
   ByteView data;
 };
 
+struct BodyStart {
+  StartPose pose;
+  physics::Vector2 velocity;
+  physics::Fixed angular_velocity = 0;
+};
+
 /// What a world keeps of its scene. Immutable, and shared between copies of the world.
 struct StoredScene {
   /// Decoded again by a reset.
@@ -30,8 +36,10 @@ struct StoredScene {
   BodyNames body_names;
   uint32_t body_count = 0;
   std::optional<match::Definition> match;
-  /// The initial poses of the match's tagged bodies, by index.
-  FlatMap<uint32_t, StartPose> tagged_poses;
+  /// In a match, the bodies that have a tag or a joint, by index.
+  FlatMap<uint32_t, BodyStart> body_starts;
+  /// In a match, the indices of the two bodies of each joint, sorted.
+  std::vector<std::pair<uint32_t, uint32_t>> joined_indices;
 };
 
 /// What teachers set.

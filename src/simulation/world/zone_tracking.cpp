@@ -7,9 +7,6 @@
 namespace tickarena::world {
 namespace {
 
-/// A body's path is sampled at this distance on each axis, so that it skips no zone of 0.1 m.
-constexpr physics::Fixed kSampleSpacing = physics::kFixedOne / 16;
-
 physics::Vector2 get_tracked_position(const physics::Engine& engine, physics::BodyIndex index) {
   const auto [x, y] = engine.get_pose(index).position;
   return {physics::clamp_magnitude(x, physics::kCoordinateMax),
@@ -24,6 +21,52 @@ uint32_t find_zones(const match::Definition& definition, uint32_t candidates,
     zones |= uint32_t{contains_point(definition.zones[index], position, segment_hint)} << index;
   }
   return zones;
+}
+
+/// Updates the zones of a `body` that has moved from `start` to its position.
+ZoneCrossing follow_path(const match::Definition& definition, physics::Vector2 start,
+                         BodyId body_id, TrackedBody& body) {
+  ZoneCrossing crossing{body_id};
+  for (uint32_t zones = body.watched_zones; zones != 0; zones &= zones - 1) {
+    const int index = std::countr_zero(zones);
+    const uint32_t bit = 1U << index;
+    const match::Zone& zone = definition.zones[index];
+    const bool was_inside = (body.occupied_zones & bit) != 0;
+    if (!was_inside && !intersects_path(zone, start, body.position)) {
+      continue;
+    }
+    const bool is_inside = contains_point(zone, body.position, body.segment_hint);
+    if (was_inside != is_inside) {
+      body.occupied_zones ^= bit;
+      (is_inside ? crossing.entered_zones : crossing.left_zones) |= bit;
+    }
+    if ((!is_inside && !was_inside) ||
+        reenters_zone(zone, is_inside ? body.position : start, is_inside ? start : body.position,
+                      body.segment_hint)) {
+      crossing.entered_zones |= bit;
+      crossing.left_zones |= bit;
+    }
+  }
+  return crossing;
+}
+
+/// The same for engine version 4, which can skip a zone that is thinner than `kSampleSpacing`.
+ZoneCrossing sample_path(const match::Definition& definition, physics::Vector2 start,
+                         BodyId body_id, TrackedBody& body) {
+  constexpr physics::Fixed kSampleSpacing = physics::kFixedOne / 16;
+  const uint32_t previous_zones = body.occupied_zones;
+  body.occupied_zones =
+      find_zones(definition, body.watched_zones, body.position, body.segment_hint);
+  uint32_t visited_zones = previous_zones | body.occupied_zones;
+  const physics::Vector2 path = body.position - start;
+  const int64_t sample_count = std::max(std::abs(path.x), std::abs(path.y)) / kSampleSpacing + 1;
+  for (int64_t index = 1; index < sample_count; ++index) {
+    const physics::Vector2 offset{physics::narrow(path.x * index / sample_count),
+                                  physics::narrow(path.y * index / sample_count)};
+    visited_zones |= find_zones(definition, body.watched_zones & ~visited_zones, start + offset,
+                                body.segment_hint);
+  }
+  return {body_id, visited_zones & ~previous_zones, visited_zones & ~body.occupied_zones};
 }
 
 void update_entry_clocks(BodyId body_id, const TrackedBody& body, uint32_t changed_zones,
@@ -86,20 +129,9 @@ std::vector<ZoneCrossing> update_zones(WorldState& state) {
     if (body.position == start) {
       continue;
     }
-    const uint32_t previous_zones = body.occupied_zones;
-    body.occupied_zones =
-        find_zones(definition, body.watched_zones, body.position, body.segment_hint);
-    uint32_t visited_zones = previous_zones | body.occupied_zones;
-    const physics::Vector2 path = body.position - start;
-    const int64_t sample_count = std::max(std::abs(path.x), std::abs(path.y)) / kSampleSpacing + 1;
-    for (int64_t index = 1; index < sample_count; ++index) {
-      const physics::Vector2 offset{physics::narrow(path.x * index / sample_count),
-                                    physics::narrow(path.y * index / sample_count)};
-      visited_zones |= find_zones(definition, body.watched_zones & ~visited_zones, start + offset,
-                                  body.segment_hint);
-    }
-    const ZoneCrossing crossing{body_id, visited_zones & ~previous_zones,
-                                visited_zones & ~body.occupied_zones};
+    const ZoneCrossing crossing = state.engine.get_version() >= 5
+                                      ? follow_path(definition, start, body_id, body)
+                                      : sample_path(definition, start, body_id, body);
     if (const uint32_t changed_zones = crossing.entered_zones | crossing.left_zones) {
       update_entry_clocks(body_id, body, changed_zones, state);
       crossings.push_back(crossing);

@@ -7,6 +7,12 @@ from client.scoreboard import COUNTER_COUNT, PHASES, Player, Scoreboard
 
 STEPS_PER_S = 60
 RESET_INTERVAL_TICKS = 60
+# The commands and phases with which an absent student returns.
+ADMISSIONS = {
+    (payloads.CLAIM_ROVER, "countdown"),
+    (payloads.CLAIM_ROVER, "running"),
+    (payloads.DRIVE, "running"),
+}
 
 
 def count_steps(time_s):
@@ -20,6 +26,23 @@ def contains_point(zone, x, y):
     return abs(x) <= zone["size"][0] / 2 and abs(y) <= zone["size"][1] / 2
 
 
+def intersects_path(zone, start, end):
+    """`start` and `end` are complex numbers, and differ."""
+    center = complex(*zone["position"])
+    start, path = start - center, end - start
+    if "radius" in zone:
+        fraction = min(max((-start / path).real, 0), 1)
+        return abs(start + fraction * path) <= zone["radius"]
+    first, last = 0, 1
+    for offset, step, size in zip((start.real, start.imag), (path.real, path.imag), zone["size"]):
+        if step:
+            entry, exit = sorted((side * size / 2 - offset) / step for side in (-1, 1))
+            first, last = max(first, entry), min(last, exit)
+        elif abs(offset) > size / 2:
+            return False
+    return first <= last
+
+
 def add_to_counter(counters, index, amount):
     return (*counters[:index], counters[index] + amount, *counters[index + 1 :])
 
@@ -28,6 +51,8 @@ def add_amount(board, participant_id, team_number, counter_index, amount):
     """Returns the scoreboard in which the player and their team, or only the team, have gained."""
     players, teams = dict(board.players), list(board.team_counters)
     if player := players.get(participant_id):
+        if player.status == "waiting":
+            return board
         counters = add_to_counter(player.counters, counter_index, amount)
         players[participant_id], team_number = (
             player._replace(counters=counters),
@@ -49,6 +74,8 @@ class MatchModel:
         self.start_tick, self.clock = -math.inf, 0
         # The clock at which each (body id, zone name) entered, and the counter rules that fired.
         self.entry_clocks, self.reached_values = {}, set()
+        # The last positions by body id, and each (body id, zone name) that a step passed through.
+        self.positions, self.passed_keys = {}, set()
 
     def list_rounds(self):
         """A round has results once its countdown has ended."""
@@ -60,9 +87,16 @@ class MatchModel:
             teams = [player.team_number for player in board.players.values()]
             player = Player(min(self.team_numbers.values(), key=teams.count))
             self.board = board._replace(players=board.players | {command.participant_id: player})
+        elif (command_type, board.phase) in ADMISSIONS:
+            player = board.players[command.participant_id]
+            if player.status == "waiting":
+                player = player._replace(status="playing")
+                self.board = board._replace(
+                    players=board.players | {command.participant_id: player}
+                )
         elif command_type == payloads.START_ROUND and board.phase in ("lobby", "finished"):
             if tick - self.start_tick >= RESET_INTERVAL_TICKS:
-                self.start_round(tick)
+                self.start_round(tick, command.absent_ranges)
         elif command_type == payloads.END_ROUND and board.phase == "running":
             self.board = board._replace(phase="finished")
         elif command_type == payloads.ADJUST_SCORE:
@@ -73,10 +107,13 @@ class MatchModel:
             elif board.phase != "countdown":
                 self.board = add_amount(board, *correction)
 
-    def start_round(self, tick):
+    def start_round(self, tick, absent_ranges):
         board = self.board
         self.earlier_boards.append(board)
         players = {id: Player(player.team_number) for id, player in board.players.items()}
+        for id in players:
+            if any(id in ids for ids in absent_ranges):
+                players[id] = players[id]._replace(status="waiting")
         self.board = Scoreboard(board.round_number + 1, "countdown", self.zero_counters, players)
         self.start_tick, self.entry_clocks, self.reached_values = tick, {}, set()
 
@@ -86,7 +123,16 @@ class MatchModel:
         if self.board.phase == "countdown" and self.clock == 0:
             self.board = self.board._replace(phase="running")
         elif self.board.phase == "running":
-            previous_clocks = self.entry_clocks
+            previous_clocks, had_players = self.entry_clocks, bool(self.list_playing_ids())
+            self.passed_keys = {
+                (body_id, name)
+                for body_id, _, x, y in bodies
+                for name, zone in self.zones.items()
+                if self.positions.get(body_id, complex(x, y)) != complex(x, y)
+                and (body_id, name) not in previous_clocks
+                and not contains_point(zone, x, y)
+                and intersects_path(zone, self.positions[body_id], complex(x, y))
+            }
             self.entry_clocks = {
                 (body_id, name): previous_clocks.get((body_id, name), self.clock)
                 for body_id, _, x, y in bodies
@@ -96,14 +142,20 @@ class MatchModel:
             for index, rule in enumerate(self.match["rules"]):
                 for subject in self.list_subjects(index, rule, sorted(bodies), previous_clocks):
                     self.run_actions(rule, *subject)
-            if self.clock == count_steps(self.match["duration_s"]) or not self.list_playing_ids():
+            is_time_up = self.clock == count_steps(self.match["duration_s"])
+            if is_time_up or (had_players and not self.list_playing_ids()):
                 self.board = self.board._replace(phase="finished")
+        # A rover that waits has no path, since it is put at a start when it returns.
+        owner_ids = {0, *self.list_playing_ids()}
+        self.positions = {id: complex(x, y) for id, owner, x, y in bodies if owner in owner_ids}
 
     def list_playing_ids(self):
         return [id for id, player in self.board.players.items() if player.status == "playing"]
 
     def is_zone_rule_due(self, rule, body_id, previous_clocks):
         key = body_id, rule["zone"]
+        if key in self.passed_keys:
+            return rule["when"] != "stay"
         if rule["when"] == "leave":
             return key in previous_clocks and key not in self.entry_clocks
         if key not in self.entry_clocks:

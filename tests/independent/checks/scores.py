@@ -39,13 +39,14 @@ def format_round(board):
         name: make_standing(counters, key, team_keys)
         for name, counters, key in zip(TEAM_NAMES, board.team_counters, team_keys)
     }
-    keys = {id: (-p.counters[0], p.stopped_at or math.inf) for id, p in board.players.items()}
+    ranked = {id: p for id, p in board.players.items() if p.status != "waiting"}
+    keys = {id: (-p.counters[0], p.stopped_at or math.inf) for id, p in ranked.items()}
     players = {
         id: (
             *make_standing(player.counters, keys[id], keys.values()),
             *(TEAM_NAMES[player.team_number - 1], player.status, player.stopped_at),
         )
-        for id, player in board.players.items()
+        for id, player in ranked.items()
     }
     return board.round_number, board.phase, teams, players
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from google.protobuf import descriptor_pb2, message_factory
 
+from client.payloads import split_absences
 from record import History, LoggedCommand
 
 PROTO_DIRECTORY = Path(__file__).resolve().parents[3] / "proto"
@@ -23,6 +24,12 @@ async def fetch_page(api, arena_id, first_tick):
     return load_page_class().FromString(await api.fetch_bytes("GET", path))
 
 
+def convert_command(command):
+    payload, absent_ranges = split_absences(command.data)
+    key = command.session_id, command.sequence, command.participant_id
+    return LoggedCommand(*key, payload, command.is_teacher, absent_ranges)
+
+
 async def export_history(api, arena_id, first_tick=1):
     history = History(arena_id, {}, {})
     while True:
@@ -30,10 +37,7 @@ async def export_history(api, arena_id, first_tick=1):
         history.commands.update({page.first_tick + index: [] for index in range(page.tick_count)})
         history.state_hashes.update(enumerate(page.state_hashes, page.first_tick))
         for tick in page.ticks:
-            history.commands[tick.tick] += [
-                LoggedCommand(c.session_id, c.sequence, c.participant_id, c.data, c.is_teacher)
-                for c in tick.commands
-            ]
+            history.commands[tick.tick] += map(convert_command, tick.commands)
         if page.first_tick + page.tick_count > page.committed_tick:
             return history
         # Reads unverified ticks again, because the next page may have the hashes of later ones.

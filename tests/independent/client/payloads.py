@@ -9,6 +9,14 @@ UPGRADE_ENGINE = 255
 OWN_ROVER = 0
 
 
+def split_absences(payload):
+    """Returns the payload as it was sent, and the ranges of ids that a start_round lists."""
+    if payload[:1] != bytes([START_ROUND]):
+        return payload, ()
+    pairs = struct.iter_unpack("<HH", payload[1:])
+    return payload[:1], tuple(range(first + 1, last + 2) for first, last in pairs)
+
+
 def to_fixed(value):
     return round(value * 2**20)
 

@@ -33,6 +33,8 @@ std::string_view explain_declined_action(const world::Command& command,
       return "the limits are one step per tick, and one reset or start_round per 60 ticks";
     case kNotInScene:
       return "the scene has no match";
+    case kNotPermitted:
+      return "a teacher is in no team while students play";
     case kNoRover:
       return "participant_id has no rover";
     default:

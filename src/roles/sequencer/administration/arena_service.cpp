@@ -8,6 +8,7 @@
 #include "history/records/access_records.hpp"
 #include "log/consensus/configuration.hpp"
 #include "roles/sequencer/administration/home_scan.hpp"
+#include "roles/sequencer/leadership/round_absences.hpp"
 #include "roles/sequencer/state/lost_blobs.hpp"
 
 namespace tickarena {
@@ -319,6 +320,14 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   }
   if (request.change_access().change().has_program_change()) {
     TICKARENA_RETURN_IF_ERROR(program_service_.admit_change(request.change_access()));
+  }
+  if (const pb::ArenaRecord* arena = context_.state.find_arena(get_arena_id(request));
+      arena != nullptr && request.change_access().change().has_command()) {
+    const auto live = live_arenas_.find({arena->arena_id()});
+    pb::AccessChange& change = *request.mutable_change_access()->mutable_change();
+    change.set_command(add_round_absences(
+        context_, *arena, live != live_arenas_.end() ? &live->second.get_sessions() : nullptr,
+        change.command()));
   }
   pb::SequencerEntry entry;
   context_.set_entry_header(entry);

@@ -17,12 +17,13 @@ RosterService::RosterService(LeaderContext& context, const LiveArenas& live_aren
 
 void RosterService::expect_reconnections() {
   const Instant now = context_.node.environment.get_time();
-  std::erase_if(reconnect_deadlines_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(context_.reconnect_deadlines,
+                [&](const auto& entry) { return entry.second <= now; });
   for (const auto& [arena_id, arena] : context_.state.get_arenas()) {
     // Hibernation discards the sessions.
     if (arena.is_awake() || live_arenas_.contains(arena_id) ||
         std::ranges::any_of(arena.participants(), &pb::ParticipantRecord::sessions_size)) {
-      reconnect_deadlines_[arena_id] = now + RouterOutageTracker::kReconnectTimeout;
+      context_.reconnect_deadlines[arena_id] = now + RouterOutageTracker::kReconnectTimeout;
     }
   }
 }
@@ -129,7 +130,6 @@ Result<pb::ArenaResponse> RosterService::list_offline_students(const Query& quer
       students.add_ids(id);
     }
   }
-  const auto deadline = reconnect_deadlines_.find(arena_id);
   const Instant now = context_.node.environment.get_time();
   const RouterOutageTracker& outages = context_.node.router_outages;
   // This applies to all arenas, since they may hibernate while their students wait for a router.
@@ -141,9 +141,8 @@ Result<pb::ArenaResponse> RosterService::list_offline_students(const Query& quer
                       students.ids_size(), arena_id, *outages.get_awaited_router_id(),
                       RouterOutageTracker::kRouterReturnTimeout / 1s);
   }
-  const bool may_reconnect = now < outages.get_return_deadline() ||
-                             (deadline != reconnect_deadlines_.end() && now < deadline->second);
-  if (!students.ids().empty() && (may_reconnect || !query.awaited_router_ids.empty())) {
+  if (!students.ids().empty() &&
+      (context_.may_students_reconnect(arena_id) || !query.awaited_router_ids.empty())) {
     return make_error(ErrorCode::kUnavailable,
                       "{} students of arena_id={} may be reconnecting after the failure of a node",
                       students.ids_size(), arena_id);

@@ -62,8 +62,6 @@ class RosterService {
   std::map<uint64_t, Query> queries_;
   uint64_t last_query_id_;
   std::set<NodeId> client_node_ids_;
-  /// Until this time, a student of the arena who has no connection may be reconnecting.
-  std::map<ArenaId, Instant> reconnect_deadlines_;
 };
 
 }  // namespace tickarena

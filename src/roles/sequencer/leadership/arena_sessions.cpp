@@ -7,6 +7,7 @@
 #include "history/records/access_records.hpp"
 #include "history/records/history_chunk.hpp"
 #include "history/records/session_records.hpp"
+#include "roles/sequencer/leadership/round_absences.hpp"
 #include "roles/sequencer/state/history_reader.hpp"
 #include "simulation/formats/command.hpp"
 
@@ -328,15 +329,17 @@ void ArenaSessions::submit_command(SessionConnection& connection, const pb::Subm
     }
     return;
   }
-  queue_.push_back({.session_key = {connection.participant_id, connection.session_id},
-                    .epoch = connection.epoch,
-                    .is_teacher = connection.is_teacher,
-                    .sequence = command.sequence(),
-                    .target_tick = {command.target_tick()},
-                    .expiry_tick = {command.expiry_tick()},
-                    .expires_at = compute_expiry_time(connection, command, now),
-                    .payload = apply_link_team(arena_, connection.link_id, command.payload()),
-                    .received_at = now});
+  queue_.push_back(
+      {.session_key = {connection.participant_id, connection.session_id},
+       .epoch = connection.epoch,
+       .is_teacher = connection.is_teacher,
+       .sequence = command.sequence(),
+       .target_tick = {command.target_tick()},
+       .expiry_tick = {command.expiry_tick()},
+       .expires_at = compute_expiry_time(connection, command, now),
+       .payload = add_round_absences(
+           context_, arena_, this, apply_link_team(arena_, connection.link_id, command.payload())),
+       .received_at = now});
 }
 
 Instant ArenaSessions::compute_expiry_time(const SessionConnection& connection,

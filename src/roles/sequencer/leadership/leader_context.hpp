@@ -76,6 +76,16 @@ struct LeaderContext {
   bool lacks_majority_with_space = false;
   /// Never 0.
   uint64_t leadership_id = node.environment.generate_random() | 1;
+  /// Set by RosterService after a new leader or the loss of a router or gateway.
+  std::map<ArenaId, Instant> reconnect_deadlines;
+
+  /// Returns true if a student of the arena who has no connection may be reconnecting.
+  [[nodiscard]] bool may_students_reconnect(ArenaId arena_id) const {
+    const auto deadline = reconnect_deadlines.find(arena_id);
+    const Instant now = node.environment.get_time();
+    return now < node.router_outages.get_return_deadline() ||
+           (deadline != reconnect_deadlines.end() && now < deadline->second);
+  }
 
   [[nodiscard]] LogGeneration get_generation() const {
     return state.get_table().get_served_generation({raft::get_generation(term)});

@@ -79,6 +79,32 @@ TEST(MatchDocument, TagsNeedAMatch) {
               testing::HasSubstr("bodies[0].tags: the field would have no effect"));
 }
 
+TEST(MatchDocument, RuleThatCannotActIsRefused) {
+  const std::string ball_rule = R"("when": "enter", "body": "ball", "zone": "goal", )";
+  for (const auto& [rule, expected] : std::initializer_list<std::pair<std::string, std::string>>{
+           {ball_rule + R"("actions": [{"type": "add"}])",
+            "actions[0]: type=\"add\" needs a player"},
+           {ball_rule + R"("actions": [{"type": "finish"}])", "type=\"finish\" needs a player"},
+           {ball_rule + R"("value": 1, "event": "a")", "its team or value needs a player"},
+           {R"("when": "enter", "body": "post", "zone": "goal", "event": "a")", "can move"},
+           {R"("when": "team_counter", "value": 1, "event": "a")", "the match has no teams"},
+           {R"("when": "clock", "time_s": 61, "event": "a")", "time_s exceeds duration_s"},
+           {R"("when": "player_counter", "value": 0, "event": "a")", "in the first step"}}) {
+    EXPECT_THAT(get_compile_error(fmt::format(R"({{"bodies": [{{"radius": 1, "tags": ["ball"]}},
+        {{"type": "static", "radius": 1, "position": [3, 0], "tags": ["post"]}}],
+        "match": {{"duration_s": 60, "zones": [{{"name": "goal", "radius": 1}}],
+        "rules": [{{{}}}]}}}})",
+                                              rule)),
+                testing::AllOf(testing::HasSubstr("match.rules[0]"), testing::HasSubstr(expected)));
+  }
+}
+
+TEST(MatchDocument, TemplateRefusesMoreRoversThanItsStarts) {
+  EXPECT_EQ(get_compile_error(R"({"kind": "collect", "rovers": 40})"),
+            R"(line 1: rovers: kind="collect" has starts for 32 rovers, not for 40)");
+  EXPECT_EQ(get_compile_error(R"({"kind": "team_event", "rovers": 300})"), "");
+}
+
 TEST(RoverStarts, StartInsideAStaticBodyIsRefused) {
   EXPECT_EQ(
       get_compile_error(R"({"bodies": [{"type": "static", "size": [2, 2]}],

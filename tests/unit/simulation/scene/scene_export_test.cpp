@@ -1,8 +1,11 @@
 #include "simulation/scene/scene_export.hpp"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "determinism/world_commands.hpp"
 #include "simulation/scene/scene_document.hpp"
+#include "world_support/match_scene.hpp"
 
 namespace tickarena::scene {
 namespace {
@@ -59,6 +62,70 @@ TEST(SceneExport, KeepsMovingAndSpawnedBodiesButNoRover) {
       EXPECT_EQ(scene.bodies[index].velocity, state.velocity);
     }
   }
+}
+
+void run_command(world::World& world, const world::Command& command, int tick_count) {
+  const Bytes data = world::encode_command(command);
+  world.run_tick(std::array{world::TickCommand{{1}, true, data}});
+  for (int count = 0; count < tick_count; ++count) {
+    world.run_tick({});
+  }
+}
+
+TEST(SceneExport, StateAfterRandomCommandsCreatesAWorld) {
+  constexpr std::string_view kFallingScene = R"({"gravity": [0, -100],
+      "rover_starts": [{"position": [0, 0]}], "bodies": [{"radius": 0.2, "position": [3, -490]}]})";
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    Random random(seed);
+    world::World world = create_world(std::array{
+        kMatchSceneDocument, kFallingScene, std::string_view(R"({"kind": "sumo"})")}[seed % 3]);
+    for (int tick = 1; tick <= 300; ++tick) {
+      const OwnedCommand command = draw_owned_command(world, random);
+      world.run_tick(std::array{world::TickCommand{command.sender, true, command.data}});
+      if (tick % 30 == 0) {
+        const Result<std::string> document = export_scene(world);
+        ASSERT_TRUE(document) << "seed=" << seed << ": " << document.error().message;
+        create_world(*document);
+      }
+    }
+  }
+}
+
+TEST(SceneExport, KeepsAnOpenDoorAndOmitsACoveredStartAndTheRuleOfARemovedBody) {
+  world::World world = create_world(R"({"linear_damping": 2, "angular_damping": 2,
+    "rover_starts": [{"position": [-3, 0]}, {"position": [-6, 0]}],
+    "bodies": [{"name": "post", "type": "static", "radius": 0.1, "position": [0, 3]},
+               {"name": "door", "size": [2, 0.1], "position": [1, 3]},
+               {"radius": 0.2, "tags": ["coin"]}],
+    "joints": [{"type": "revolute", "body_a": "post", "body_b": "door", "anchor_b": [-1, 0],
+                "limits": [-1.57, 1.57], "motor_speed": 2, "motor_force_max": 100}],
+    "match": {"zones": [{"name": "bank", "size": [2, 8], "position": [3, 0.1]}],
+      "gripper": {"tags": ["coin"]}, "rules": [
+        {"when": "enter", "body": "coin", "zone": "bank", "actions": [{"type": "add"}]},
+        {"when": "enter", "body": "rover", "zone": "bank", "actions": [{"type": "add"}]}]}})");
+  run_command(world, world::RemoveBodyCommand{{3}}, 0);
+  run_command(world, world::SetSpawnLockedCommand{true}, 0);
+  run_command(
+      world,
+      world::SpawnCommand{{physics::BodyType::kStatic, physics::make_circle(physics::kFixedOne),
+                           physics::to_fixed(-3, 0)}},
+      90);
+  const std::string document = export_scene(world).value();
+  EXPECT_THAT(document, testing::HasSubstr(R"("size":[2.0,8.0],"position":[3.0,0.1])"));
+  const world::Scene scene = get_scene(create_world(document));
+  EXPECT_EQ(scene.joints.at(0).lower_limit, physics::to_fixed(-3));
+  EXPECT_NEAR(physics::to_double(scene.joints.at(0).upper_limit), 0, 0.01);
+  EXPECT_EQ(scene.rovers.start_poses, std::vector<world::StartPose>{{physics::to_fixed(-6, 0)}});
+  EXPECT_EQ(scene.match->rules.size(), 1);
+  EXPECT_EQ(scene.permissions.body_quota, 0);
+}
+
+TEST(SceneExport, BallThatRulesReturnKeepsItsStart) {
+  world::World world = create_world(R"({"kind": "football"})");
+  run_command(world, world::DragCommand{{9}, physics::to_fixed(0, 3), 60}, 60);
+  ASSERT_NE(world.get_engine().get_body_state(8).pose.position, physics::Vector2{});
+  EXPECT_EQ(get_scene(create_world(export_scene(world).value())).bodies.at(8).position,
+            physics::Vector2{});
 }
 
 }  // namespace

@@ -4,9 +4,8 @@
 #include <cmath>
 #include <set>
 
+#include "match_fixture.hpp"
 #include "simulation/replay/logged_ticks.hpp"
-#include "simulation/scene/scene_document.hpp"
-#include "simulation/world/match_sections.hpp"
 #include "world_support/match_scene.hpp"
 #include "world_support/recorded_arena.hpp"
 
@@ -17,83 +16,6 @@ using enum CommandStatus;
 using match::Phase;
 using match::PlayerStatus;
 using physics::to_fixed;
-
-constexpr uint32_t kReferee = 100;
-
-/// Runs a match on an open floor. After each tick, it compares a viewer with the world.
-class MatchTest : public testing::Test {
- protected:
-  void create_match(std::string_view match_fields, std::string_view bodies = "") {
-    const Result<Bytes> scene = scene::compile_scene(fmt::format(
-        R"({{"linear_damping": 2, "bodies": [{}], "permissions": {{"is_drive_only": true}},
-        "match": {{"countdown_s": 0.5, "teams": [
-          {{"name": "Red", "color": "#ff0000", "rover_starts": [{{"position": [-2, 0]}}],
-            "rover_area": {{"min": [-9, -9], "max": [-1, 9]}}}},
-          {{"name": "Blue", "color": "#0000ff",
-            "rover_starts": [{{"position": [2, 0], "angle": 3.14159}}],
-            "rover_area": {{"min": [1, -9], "max": [9, 9]}}}}], {}}}}})",
-        bodies, match_fields));
-    ASSERT_TRUE(scene) << scene.error().message;
-    start_world(*scene);
-  }
-
-  void start_world(ByteView scene) {
-    producer_.emplace(FrameProducer::create(scene).value());
-    viewer_ = view::View::load_snapshot(producer_->get_view().save_snapshot()).value();
-  }
-
-  void run_tick(std::span<const TickCommand> commands = {}) {
-    Bytes frame;
-    producer_->run_tick(commands, frame);
-    ASSERT_TRUE(viewer_.apply_frame(frame));
-    ASSERT_TRUE(decode_match(viewer_).value().scoreboard == get_scoreboard());
-  }
-
-  void run_ticks(int tick_count) {
-    for (; tick_count > 0; --tick_count) {
-      run_tick();
-    }
-  }
-
-  CommandStatus send_command(uint32_t sender, const Command& command) {
-    const Bytes data = encode_command(command);
-    run_tick(std::array{TickCommand{{sender}, sender == kReferee, data}});
-    const auto& results = get_world().get_events().results;
-    return results.empty() ? kOk : results[0].status;
-  }
-
-  /// Participants 1 and 2 play for Red and Blue.
-  void start_round() {
-    ASSERT_EQ(send_command(1, ClaimRoverCommand{}), kOk);
-    ASSERT_EQ(send_command(2, ClaimRoverCommand{}), kOk);
-    run_ticks(kResetIntervalTicks);
-    ASSERT_EQ(send_command(kReferee, StartRoundCommand{}), kOk);
-    run_ticks(29);
-    ASSERT_EQ(get_phase(), Phase::kRunning);
-  }
-
-  CommandStatus drive_rover(uint32_t sender, double speed) {
-    return send_command(sender, DriveCommand{kOwnRover, to_fixed(speed), to_fixed(speed), 120});
-  }
-
-  const World& get_world() { return producer_->get_world(); }
-  const match::Scoreboard& get_scoreboard() { return get_world().find_match()->state.scoreboard; }
-  Phase get_phase() { return get_scoreboard().status.phase; }
-  const match::Player& get_player(uint32_t id) { return *get_scoreboard().find_player({id}); }
-  int32_t get_team_score(size_t team) { return get_scoreboard().team_counters[team - 1][0]; }
-  double get_viewed_x(BodyId body_id) {
-    return physics::to_double(viewer_.find_pose(body_id).value().x);
-  }
-  double get_rover_x(uint32_t id) {
-    return get_viewed_x(get_world().get_ownership().rovers.get_value({id}));
-  }
-  std::string format_csv() {
-    return match::format_results_csv(get_world().collect_results().value(), {{{1}, "=Ada"}});
-  }
-
-  std::optional<FrameProducer> producer_;
-  view::View viewer_;
-};
 
 TEST_F(MatchTest, PhasesLimitStudentsAndAPauseStopsTheClock) {
   create_match(R"("duration_s": 1)");

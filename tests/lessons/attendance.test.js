@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Api, joinArena, parseLink } from "tickarena";
+import { startCluster, TIMEOUT_MS, waitUntil } from "../e2e/cluster.js";
+
+test("a round ranks neither a student who has left nor the teacher", async (t) => {
+  const cluster = await startCluster();
+  const arenas = [];
+  t.after(() => {
+    arenas.forEach((arena) => arena.close());
+    return cluster.stop();
+  });
+  const links = await cluster.createArena({ kind: "sumo", match: { countdown_s: 0 } });
+  for (const link of [links.teacher, links.student, links.student, links.student]) {
+    arenas.push(await joinArena(link, { storesIdentity: false, timeoutMs: TIMEOUT_MS }));
+  }
+  const [teacher, absentStudent, ...presentStudents] = arenas;
+  const teacherLink = parseLink(links.teacher);
+  const api = new Api(teacherLink);
+  const { arenaId } = teacherLink;
+  const postAction = async (action) => {
+    const response = await fetch(`${teacherLink.baseUrl}/v1/arenas/${arenaId}/actions`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${teacherLink.token}` },
+      body: JSON.stringify({ action }),
+    });
+    assert.ok(response.ok, await response.text());
+  };
+  await teacher.claimRover();
+  absentStudent.close();
+  await waitUntil(async () => {
+    const { participants } = await api.getRoster(arenaId);
+    return participants.some(({ status }) => status === "offline");
+  });
+  const starters = [() => teacher.startRound(), () => postAction("start_round")];
+  for (const startRound of starters) {
+    await teacher.waitForSteps(61);
+    await startRound();
+    const { tick } = await teacher.endRound();
+    const { rounds } = await api.getResults(arenaId, tick);
+    assert.deepEqual(
+      rounds.at(-1).players.map(({ participantId }) => participantId),
+      presentStudents.map(({ participantId }) => participantId),
+    );
+  }
+});
