@@ -50,6 +50,7 @@ ClusterShape draw_cluster_shape(Random& random, bool needs_small_segments) {
   }
   if (log.chunk_bytes == 1 << 10) {
     shape.resources.simulator_options.deferred_report_replica_count = 0;
+    sequencer.bulk_bytes_per_tick = 1 << 10;
   }
 
   // A member then lacks hundreds of blobs after seconds, as it would after hours by default.

@@ -29,7 +29,7 @@ PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Te
                                  const ArenaInterruptions& interruptions,
                                  const SaveAgeTracker& save_ages)
     : context_{node, partition_id, term, state, blobs, suspension_times, interruptions},
-      arena_service_(context_, live_arenas_, archiver_, save_ages, index_builder_),
+      arena_service_(context_, live_arenas_, archiver_, bulk_proposer_, save_ages, index_builder_),
       deadline_(node.environment.get_time()),
       load_measured_at_(deadline_) {
   for (const auto& [arena_id, arena] : state.get_arenas()) {
@@ -49,6 +49,7 @@ void PartitionLeader::resign() {
   const Error error = make_not_leader_error(context_.partition_id).value();
   context_.node.connections.close_partition(context_.partition_id, error);
   arena_service_.fail_proposals(error);
+  bulk_proposer_.fail_records(error);
 }
 
 LiveArena& PartitionLeader::wake_arena(const pb::ArenaRecord& arena) {
@@ -86,6 +87,7 @@ Instant PartitionLeader::poll(Instant now) {
   }
   const bool has_proposed_entry = is_entry_unproposed_ && propose_entry();
   update_paused_state(has_proposed_entry);
+  bulk_proposer_.propose_records();
   deadline_ = context_.get_next_deadline(deadline_, now);
   return deadline_;
 }
@@ -183,6 +185,7 @@ void PartitionLeader::begin_entry(LogIndex index, const pb::SequencerEntry& entr
   if (!uncommitted_indexes_.empty() && uncommitted_indexes_.front() == index) {
     uncommitted_indexes_.pop_front();
   }
+  bulk_proposer_.begin_entry(index);
   if (std::exchange(served_generation_, context_.get_generation()) != context_.get_generation()) {
     change_generation();
   }

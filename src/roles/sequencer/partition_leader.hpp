@@ -105,7 +105,8 @@ class PartitionLeader final : public StateObserver {
   /// The elements of `live_arenas_`, or empty after a change of that set.
   std::vector<LiveArena*> ordered_arenas_;
   ReplicaFeed feed_{context_};
-  ArenaArchiver archiver_{context_, live_arenas_};
+  BulkProposer bulk_proposer_{context_};
+  ArenaArchiver archiver_{context_, live_arenas_, bulk_proposer_};
   IndexBuilder index_builder_{context_, context_.node.requester};
   DirectorySweeper directory_sweeper_{context_, context_.node.requester, context_.node.directory};
   ArenaService arena_service_;

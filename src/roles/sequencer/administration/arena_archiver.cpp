@@ -14,6 +14,10 @@ namespace {
 constexpr int kExaminedArenaCountMax = 256;
 /// No archival is proposed while this many arenas are moving or blobs are being written.
 constexpr size_t kPendingWriteCountMax = 64;
+/// Every member serializes and writes the record, so a leader's node archives at most 8 MiB/s, and
+/// at once what it may archive in kArchivalBurst.
+constexpr Duration kArchivalTimePerByte = Duration(1s) / (8 << 20);
+constexpr Duration kArchivalBurst = 250ms;
 /// Per partition. A further request is refused.
 constexpr size_t kDeferredRequestCountMax = 65'536;
 /// An import or restore that has not uploaded all blobs after this time is deleted.
@@ -23,8 +27,9 @@ constexpr Duration kTrimRetryDelay = 5min;
 
 }  // namespace
 
-ArenaArchiver::ArenaArchiver(LeaderContext& context, const LiveArenas& live_arenas)
-    : context_(context), live_arenas_(live_arenas) {}
+ArenaArchiver::ArenaArchiver(LeaderContext& context, const LiveArenas& live_arenas,
+                             BulkProposer& bulk_proposer)
+    : context_(context), live_arenas_(live_arenas), bulk_proposer_(bulk_proposer) {}
 
 bool ArenaArchiver::use_arena(ArenaId arena_id) {
   if (moving_arena_ids_.contains(arena_id) || can_load(arena_id) || needs_recheck(arena_id)) {
@@ -75,7 +80,10 @@ void ArenaArchiver::load_arena(ArenaId arena_id) {
         }
         if (arena) {
           record_coverage("sequencer.arena_loaded");
-          *context_.add_record(arena_id).mutable_loaded_record() = std::move(*arena);
+          pb::ControlRecord record;
+          record.set_arena_id(arena_id.value);
+          *record.mutable_loaded_record() = std::move(*arena);
+          bulk_proposer_.add_record(record);
           return;
         }
         moving_arena_ids_.erase(arena_id);
@@ -176,6 +184,12 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
     }
     return;
   }
+  Instant& archival_time = context_.node.next_archival_time;
+  if (now < archival_time) {
+    return;
+  }
+  archival_time = std::max(archival_time, now - kArchivalBurst) +
+                  static_cast<int64_t>(arena.ByteSizeLong()) * kArchivalTimePerByte;
   if (is_expired(arena)) {
     spdlog::info("arena {} is deleted, because it was last used at unix_s={}", arena_id,
                  arena.used_at_unix_s());

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "roles/sequencer/administration/bulk_proposer.hpp"
 #include "roles/sequencer/leadership/leader_context.hpp"
 #include "roles/sequencer/leadership/live_arena.hpp"
 
@@ -16,7 +17,7 @@ class ArenaArchiver {
  public:
   using FailureHandler = std::function<void(const Error&)>;
 
-  ArenaArchiver(LeaderContext& context, const LiveArenas& live_arenas);
+  ArenaArchiver(LeaderContext& context, const LiveArenas& live_arenas, BulkProposer& bulk_proposer);
 
   /// Marks the arena as used. Returns false if a request for it must be deferred, because it is
   /// archived or about to be, or because its lost objects may be back.
@@ -59,6 +60,7 @@ class ArenaArchiver {
 
   LeaderContext& context_;
   const LiveArenas& live_arenas_;
+  BulkProposer& bulk_proposer_;
   /// Of resident arenas.
   std::map<ArenaId, Instant> use_times_;
   /// The arenas whose archival, load or recheck is in progress.

@@ -20,6 +20,10 @@ constexpr size_t kIdempotencyKeyBytesMax = 128;
 constexpr uint32_t kListedArenaCountMax = 1000;
 /// Leaves the log room for ticks. Further requests are refused with kOverloaded.
 constexpr size_t kProposedBytesMax = size_t{8} << 20;
+/// A larger request waits in the BulkProposer if the uncommitted ones would exceed its rate.
+constexpr size_t kSmallRequestBytesMax = 1 << 10;
+/// Of the requests that wait there. Further ones are refused with kOverloaded.
+constexpr size_t kQueuedBytesMax = size_t{16} << 20;
 /// Per partition. A further ticket is refused with kOverloaded.
 constexpr size_t kTicketCountMax = 16'384;
 /// Of one owner in one partition. No listing shows them, and an admin has no other quota.
@@ -254,11 +258,12 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
 }
 
 ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas,
-                           ArenaArchiver& archiver, const SaveAgeTracker& save_ages,
-                           const IndexBuilder& index_builder)
+                           ArenaArchiver& archiver, BulkProposer& bulk_proposer,
+                           const SaveAgeTracker& save_ages, const IndexBuilder& index_builder)
     : context_(context),
       live_arenas_(live_arenas),
       archiver_(archiver),
+      bulk_proposer_(bulk_proposer),
       save_ages_(save_ages),
       index_builder_(index_builder) {}
 
@@ -338,6 +343,14 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   set_record_times(*entry.mutable_records(0));
   entry.set_deadline_ns(to_nanoseconds(context_.node.environment.get_time()));
   const size_t size_bytes = entry.ByteSizeLong();
+  // An operator's restore takes all the throughput that it can get.
+  const bool is_restore =
+      request.has_restore() || entry.records(0).uploaded_blob().history_id() != 0;
+  if (size_bytes > kSmallRequestBytesMax &&
+      proposed_bytes_ + size_bytes > context_.node.options.bulk_bytes_per_tick && !is_restore &&
+      !can_use_wal_reserve(request)) {
+    return queue_record(entry.records(0), {responder, size_bytes});
+  }
   if (!proposals_.empty() && proposed_bytes_ + size_bytes > kProposedBytesMax) {
     return make_error(ErrorCode::kOverloaded,
                       "partition_id={} has {} bytes of uncommitted requests", context_.partition_id,
@@ -348,13 +361,36 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
       can_use_wal_reserve(request)
           ? log_host.propose_deletion(context_.partition_id, entry.SerializeAsString())
           : log_host.propose(context_.partition_id, entry.SerializeAsString());
-  if (!index) {
-    return index.error().code == ErrorCode::kOverloaded
-               ? tl::unexpected(index.error())
+  return add_proposal(index.map([](LogIndex /*index*/) {}), {responder, size_bytes});
+}
+
+Result<void> ArenaService::queue_record(const pb::ControlRecord& record, const Proposal& proposal) {
+  if (queued_bytes_ != 0 && queued_bytes_ + proposal.size_bytes > kQueuedBytesMax) {
+    return make_error(ErrorCode::kOverloaded, "partition_id={} has {} bytes of waiting requests",
+                      context_.partition_id, queued_bytes_);
+  }
+  queued_bytes_ += proposal.size_bytes;
+  bulk_proposer_.add_record(record, [this, proposal](const Result<void>& proposed) {
+    queued_bytes_ -= proposal.size_bytes;
+    // All but the last part of a large record have been applied.
+    const Proposal last_part{
+        proposal.responder,
+        std::min<size_t>(proposal.size_bytes, context_.node.options.bulk_bytes_per_tick)};
+    if (const Result<void> added = add_proposal(proposed, last_part); !added) {
+      proposal.responder.send(tl::unexpected(added.error()));
+    }
+  });
+  return {};
+}
+
+Result<void> ArenaService::add_proposal(const Result<void>& proposed, const Proposal& proposal) {
+  if (!proposed) {
+    return proposed.error().code == ErrorCode::kOverloaded
+               ? proposed
                : make_not_leader_error(context_.partition_id);
   }
-  proposals_.push_back({responder, size_bytes});
-  proposed_bytes_ += size_bytes;
+  proposals_.push_back(proposal);
+  proposed_bytes_ += proposal.size_bytes;
   return {};
 }
 

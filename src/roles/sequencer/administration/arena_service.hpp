@@ -19,7 +19,8 @@ namespace tickarena {
 class ArenaService {
  public:
   ArenaService(LeaderContext& context, const LiveArenas& live_arenas, ArenaArchiver& archiver,
-               const SaveAgeTracker& save_ages, const IndexBuilder& index_builder);
+               BulkProposer& bulk_proposer, const SaveAgeTracker& save_ages,
+               const IndexBuilder& index_builder);
 
   /// Takes large fields out of `request`.
   void handle_request(pb::ArenaRequest& request, const ArenaResponder& responder);
@@ -44,6 +45,9 @@ class ArenaService {
   /// Refuses, without a log entry, a request with a fenced ticket or for another leadership.
   [[nodiscard]] Result<void> check_directory_conditions(const pb::ArenaRequest& request) const;
   Result<void> propose_change(pb::ArenaRequest& request, const ArenaResponder& responder);
+  Result<void> queue_record(const pb::ControlRecord& record, const Proposal& proposal);
+  /// Adds `proposal` if the log took it, and otherwise returns the error for its gateway.
+  Result<void> add_proposal(const Result<void>& proposed, const Proposal& proposal);
   /// Sets the times on which the removal of data depends, which no single clock may decide.
   void set_record_times(pb::ControlRecord& record) const;
   void finish_proposal(Result<pb::ArenaResponse> response);
@@ -64,12 +68,15 @@ class ArenaService {
   LeaderContext& context_;
   const LiveArenas& live_arenas_;
   ArenaArchiver& archiver_;
+  BulkProposer& bulk_proposer_;
   const SaveAgeTracker& save_ages_;
   const IndexBuilder& index_builder_;
   RosterService roster_service_{context_, live_arenas_};
   ProgramService program_service_{context_};
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
+  /// Of the requests that wait in `bulk_proposer_`.
+  size_t queued_bytes_ = 0;
   Lifetime lifetime_;
 };
 

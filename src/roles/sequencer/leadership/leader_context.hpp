@@ -43,6 +43,10 @@ struct NodeContext {
   Instant next_tick_deadline = kNever;
   /// No arena that still has two replicas gets a replacement from this node earlier.
   Instant next_repair_time{};
+  /// No partition that this node leads archives an arena earlier.
+  Instant next_archival_time{};
+  /// Each BulkProposer that has records holds a copy, and they divide the node's rate equally.
+  std::shared_ptr<const void> bulk_share = std::make_shared<bool>();
   /// The entry that is being applied. Shared, so that its memory stays in the CPU cache.
   pb::SequencerEntry parsed_entry;
 

@@ -24,6 +24,8 @@ struct SequencerOptions {
   uint32_t moving_hibernation_delay_ticks = 60 * kTicksPerSecond;
   /// A stopped arena that gets no request for this long leaves memory.
   Duration archival_delay = 60s;
+  /// What all leaders of a node propose of large records per tick; see journal/large-records.md.
+  uint32_t bulk_bytes_per_tick = 256 << 10;
   /// The retention settings of docs/operations.md; 0 keeps everything. They bound disk use, and are
   /// off because they delete users' data. See journal/stored-arenas.md.
   std::chrono::seconds arena_retention{};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/serial_numbers.hpp"
 
@@ -49,13 +50,30 @@ pb::ArenaRecord* ArenaTable::find_arena_to_change(ArenaId arena_id) {
   return arena->second;
 }
 
-void ArenaTable::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
+void ArenaTable::add_record_part(pb::SequencerEntry& entry) {
+  const pb::RecordPart& part = entry.records(0).part();
+  TICKARENA_ASSERT(part.offset() == 0 || part.offset() == partial_record_.size());
+  partial_record_.resize(part.offset());
+  partial_record_ += part.data();
+  if (part.is_last()) {
+    const Bytes record = std::exchange(partial_record_, {});
+    TICKARENA_ASSERT(entry.mutable_records(0)->ParseFromString(record));
+  } else {
+    entry.clear_records();
+  }
+}
+
+void ArenaTable::begin_entry(LogIndex index, pb::SequencerEntry& entry) {
   if (lineage_.add_entry(index, entry.leadership_id())) {
     id_allocator_.begin_leadership(entry.gap_seed());
     pack_registry_.release_intents();
+    Bytes().swap(partial_record_);
     if (entry.format_version() >= 3) {
       recent_creations_ = {};
     }
+  }
+  if (entry.records_size() == 1 && entry.records(0).has_part()) {
+    add_record_part(entry);
   }
   if (const LogGeneration generation{entry.log_generation()}; generation > log_generation_) {
     if (restore_generation_ != LogGeneration{}) {
@@ -138,6 +156,7 @@ void ArenaTable::begin_snapshot() {
   if (!pack_registry_.get_origins().empty()) {
     pack_registry_.save_state(*header.mutable_pack_registry());
   }
+  header.set_partial_record(partial_record_);
   header.set_restore_generation(restore_generation_.value);
   header.set_log_generation(log_generation_.value);
   std::vector<std::shared_ptr<const Bytes>> pages = catalog_.share_pages();
@@ -183,6 +202,7 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
   recent_creations_.load_state(parsed);
   deleted_restores_.load_state(parsed);
   pack_registry_.load_state(parsed.pack_registry());
+  partial_record_ = std::move(*parsed.mutable_partial_record());
   restore_generation_ = {parsed.restore_generation()};
   log_generation_ = {parsed.log_generation()};
   snapshot_writer_.reset();

@@ -86,8 +86,9 @@ class ArenaTable {
   }
   [[nodiscard]] uint32_t get_entry_version() const { return entry_version_; }
 
-  /// Applies the fields of `entry` that concern the whole partition. Precedes its records.
-  void begin_entry(LogIndex index, const pb::SequencerEntry& entry);
+  /// Applies the fields of `entry` that concern the whole partition. Precedes its records. Removes
+  /// a RecordPart from `entry`, or replaces a last one with its whole record.
+  void begin_entry(LogIndex index, pb::SequencerEntry& entry);
   [[nodiscard]] const LogLineage& get_lineage() const { return lineage_; }
   /// The highest generation of an applied entry's term.
   [[nodiscard]] LogGeneration get_log_generation() const { return log_generation_; }
@@ -125,6 +126,8 @@ class ArenaTable {
     return {properties.owner(), properties.idempotency_key()};
   }
 
+  void add_record_part(pb::SequencerEntry& entry);
+
   PartitionId partition_id_;
   uint32_t format_version_max_;
   uint32_t format_version_ = kFirstFormats.partition_format;
@@ -134,6 +137,7 @@ class ArenaTable {
   RecentCreations recent_creations_;
   DeletedRestores deleted_restores_;
   PackRegistry pack_registry_;
+  Bytes partial_record_;
   LogGeneration log_generation_;
   /// 0 until a restore.
   LogGeneration restore_generation_;

@@ -57,9 +57,7 @@ class PartitionState {
   void apply_entry(pb::SequencerEntry& entry, StateObserver* observer);
 
   /// These are described in ArenaTable.
-  void begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
-    table_.begin_entry(index, entry);
-  }
+  void begin_entry(LogIndex index, pb::SequencerEntry& entry) { table_.begin_entry(index, entry); }
   void begin_snapshot() { table_.begin_snapshot(); }
   [[nodiscard]] std::optional<std::vector<Bytes>> continue_snapshot() {
     return table_.continue_snapshot();

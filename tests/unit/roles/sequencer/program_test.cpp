@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "arena_fixture.hpp"
+#include "base/coverage.hpp"
 #include "history/records/program_store.hpp"
 
 namespace tickarena {
@@ -17,6 +18,12 @@ class Programs : public Arenas {
     change.mutable_program_change()->set_subject(subject);
     change.mutable_program_change()->mutable_round_input()->set_round(1);
     return request;
+  }
+
+  Duration measure_wait(const std::function<bool()>& condition) {
+    const Instant start_time = simulation.get_time();
+    wait_until(condition, 20s);
+    return simulation.get_time() - start_time;
   }
 
   /// Lets `count` students join, save a program of 16,000 bytes and leave.
@@ -70,6 +77,48 @@ TEST_F(Programs, ListingsOfAClassRunOneAtATimeInTheBackground) {
   const pb::ProgramStore& listing = get_gateway().responses.at(second_id).programs();
   ASSERT_EQ(listing.participants_size(), 3);
   EXPECT_EQ(parse_participant_programs(listing.participants(2)).programs(0).program_id(), 3);
+}
+
+TEST_F(Programs, RecordsAreArchivedAndLoadedAtABoundedRate) {
+  options.archival_delay = 10s;
+  log_options = {};
+  start_cluster();
+  delete_arena();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->is_idle = true;
+  }
+  std::vector<ArenaId> arena_ids;
+  for (int index = 0; index < 6; ++index) {
+    arena_ids.push_back(arena_id = {create_arena(std::to_string(index)).arena().arena_id()});
+    add_programs(64);
+  }
+  const auto inspect_arenas = [&] {
+    std::vector<uint64_t> request_ids;
+    for (const ArenaId inspected_id : arena_ids) {
+      pb::ArenaRequest request;
+      request.set_partition_id(kPartitionId.value);
+      request.mutable_inspect()->set_arena_id(inspected_id.value);
+      request_ids.push_back(get_gateway().send_request(wait_for_leader(), request));
+    }
+    return measure_wait([&] {
+      return std::ranges::all_of(request_ids, [&](uint64_t id) {
+        return get_gateway().responses.contains(id) &&
+               get_gateway().responses.at(id).arena().participant_count() == 64;
+      });
+    });
+  };
+  simulation.run_for(3s);
+  inspect_arenas();
+  int archival_count = 0;
+  set_coverage_observer(
+      [&](std::string_view name) { archival_count += name == "sequencer.archival"; });
+  wait_until([&] { return archival_count > 0; }, 20s);
+  // 6 MB at 8 MiB/s, after a burst of 2 MiB.
+  EXPECT_GE(measure_wait([&] { return archival_count == 6; }), 200ms);
+  set_coverage_observer({});
+  simulation.run_for(1s);
+  // 6 MB at 256 KiB per tick.
+  EXPECT_GE(inspect_arenas(), 380ms);
 }
 
 }  // namespace

@@ -143,6 +143,40 @@ TEST_F(PartitionStateTest, CopyOfAVersion2RequestDoesNotRecreateADeletedArenaAft
   EXPECT_EQ(apply_creations(3), 2);
 }
 
+TEST_F(PartitionStateTest, RecordInPartsOutlastsASnapshotButNotItsLeadership) {
+  pb::ControlRecord creation;
+  creation.mutable_creation()->set_scene("scene");
+  const Bytes bytes = creation.SerializeAsString();
+  const auto apply_part = [&](uint64_t leadership_id, size_t offset, size_t size) {
+    pb::SequencerEntry entry;
+    entry.set_leadership_id(leadership_id);
+    pb::RecordPart& part = *entry.add_records()->mutable_part();
+    part.set_offset(offset);
+    part.set_data(bytes.substr(offset, size));
+    part.set_is_last(offset + size == bytes.size());
+    state.begin_entry({1}, entry);
+    apply_entry(entry);
+  };
+  const auto take_snapshot = [&] {
+    state.begin_snapshot();
+    const std::vector<Bytes> pieces = state.continue_snapshot().value();
+    return std::accumulate(pieces.begin(), pieces.end(), Bytes());
+  };
+  apply_part(1, 0, 5);
+  const Bytes snapshot = take_snapshot();
+  pb::SequencerEntry first_entry;
+  first_entry.set_leadership_id(2);
+  state.begin_entry({2}, first_entry);
+  pb::SequencerSnapshot later_snapshot;
+  ASSERT_TRUE(later_snapshot.ParseFromString(take_snapshot()));
+  EXPECT_EQ(later_snapshot.partial_record(), "");
+
+  ASSERT_TRUE(state.load_snapshot(snapshot));
+  EXPECT_EQ(state.get_arenas().size(), 0);
+  apply_part(1, 5, bytes.size() - 5);
+  EXPECT_EQ(state.get_arenas().size(), 1);
+}
+
 TEST_F(PartitionStateTest, SnapshotOfAnUnknownVersionIsRefusedAndChangesNothing) {
   create_arena();
   pb::SequencerSnapshot snapshot;
