@@ -30,7 +30,7 @@ def make_build_job(preset: str, target: str, core_count: int) -> Job:
 
 
 # These three run in sequence, because they share the directory build/release.
-BUILD_PRODUCT = Job("build/product", ["scripts/build"], CORE_COUNT, is_isolated=False)
+BUILD_PRODUCT = Job("build/product", ["scripts/build"], HALF_CORE_COUNT, is_isolated=False)
 INSTALL_PYTHON_SDK = Job(
     "build/python_sdk",
     ["node", "-e", "import('./tests/e2e/python.js').then((module) => module.installPythonSdk())"],
