@@ -4,38 +4,39 @@
 
 #include <charconv>
 
+#include "log/storage/whole_file.hpp"
+
 namespace tickarena {
 namespace {
 
 constexpr const char* kVersionPath = "cluster_version";
-constexpr const char* kTemporaryVersionPath = "cluster_version.tmp";
+
+/// Release 0.4.0 reads kVersionPath only as a bare number, which one flipped bit turns into
+/// another. So the name of an empty file confirms it.
+std::string get_confirmation_path(ClusterVersion version) {
+  return fmt::format("{}.{}", kVersionPath, version);
+}
 
 Result<void> write_version(FileSystem& file_system, ClusterVersion version) {
-  const auto file = file_system.open_file(kTemporaryVersionPath, OpenMode::kCreate);
-  TICKARENA_RETURN_IF_ERROR(file);
-  TICKARENA_RETURN_IF_ERROR((*file)->write(0, fmt::format("{}\n", version)));
-  TICKARENA_RETURN_IF_ERROR((*file)->sync());
-  TICKARENA_RETURN_IF_ERROR(file_system.rename_file(kTemporaryVersionPath, kVersionPath));
+  TICKARENA_RETURN_IF_ERROR(replace_file(file_system, get_confirmation_path(version), ""));
+  TICKARENA_RETURN_IF_ERROR(replace_file(file_system, kVersionPath, fmt::format("{}\n", version)));
   return file_system.sync_directory("");
 }
 
 }  // namespace
 
 Result<ClusterVersion> VersionFile::read_version(FileSystem& file_system, const Release& release) {
-  const auto file = file_system.open_file(kVersionPath, OpenMode::kExisting);
-  if (!file && file.error().code == ErrorCode::kNotFound) {
+  const Result<Bytes> text = read_file(file_system, kVersionPath);
+  if (!text && text.error().code == ErrorCode::kNotFound) {
     return kFirstClusterVersion;
   }
-  TICKARENA_RETURN_IF_ERROR(file);
-  const Result<Bytes> text = (*file)->read(0, 16);
-  TICKARENA_RETURN_IF_ERROR(text);
   ClusterVersion version = 0;
-  std::from_chars(text->data(), text->data() + text->size(), version);
-  if (version < kFirstClusterVersion || *text != fmt::format("{}\n", version)) {
-    return make_error(ErrorCode::kCorruptData,
-                      "the file {} in node.data_directory is damaged; delete it, and start the "
-                      "release that the other nodes run",
-                      kVersionPath);
+  if (text) {
+    std::from_chars(text->data(), text->data() + text->size(), version);
+  }
+  if (!file_system.open_file(get_confirmation_path(version), OpenMode::kExisting)) {
+    spdlog::warn("the file {} is damaged; peers supply what it held", kVersionPath);
+    return kFirstClusterVersion;
   }
   if (version > release.get_newest_version()) {
     return make_error(ErrorCode::kUnsupportedVersion,
