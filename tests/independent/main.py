@@ -45,11 +45,11 @@ VARIANTS = {
     "restore": {"scenario_class": LiveRestoreScenario, "member_count": 3, "spare_count": 0},
     "overload": {"scenario_class": OverloadScenario, "member_count": 3, "spare_count": 0},
     "large": {"scenario_class": LargeScenario, "member_count": 3, "spare_count": 0},
+    # Needs scripts/install-minio.
+    "store": {"scenario_class": StoreScenario, "member_count": 3, "spare_count": 0},
 }
 # These run only with --variant or --all-variants, because they take minutes.
-# The first needs scripts/install-minio.
 EXTRA_VARIANTS = {
-    "store": {"scenario_class": StoreScenario, "member_count": 3, "spare_count": 0},
     "upgrade": {"scenario_class": UpgradeScenario, "member_count": 3, "spare_count": 1},
     "large_upgrade": {"scenario_class": LargeUpgradeScenario, "member_count": 3, "spare_count": 0},
     "hosts": {"scenario_class": ReplacementScenario, "member_count": 3, "spare_count": 2},

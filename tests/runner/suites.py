@@ -127,7 +127,7 @@ def list_thread_jobs() -> Iterator[Job]:
 def list_independent_jobs() -> Iterator[Job]:
     for variant in read_output("tests/independent/run", "--list").split():
         command = ["tests/independent/run", f"--variant={variant}", "--suite-faults"]
-        yield make_cluster_job(f"independent/{variant}", command, 4)
+        yield make_cluster_job(f"independent/{variant}", command, 4, INSTALL_MINIO)
 
 
 def list_node_jobs(suite: str) -> Iterator[Job]:
