@@ -10,6 +10,12 @@ namespace tickarena {
 
 using SubjectRevocations = google::protobuf::RepeatedPtrField<pb::SubjectRevocation>;
 
+/// Returns the number of stored subjects from which a further one is refused. A restore has more
+/// room, because release 0.4.0 let concurrent gateways exceed the limit.
+[[nodiscard]] constexpr size_t get_revocation_count_max(bool is_restored) {
+  return is_restored ? 16'384 : 4'096;
+}
+
 /// `times` is by subject. The later time wins.
 inline void merge_revocations(const SubjectRevocations& revocations,
                               std::map<std::string, int64_t>& times) {

@@ -17,6 +17,7 @@ struct Exchange {
   std::string address;
   bool uses_tls = false;
   bool is_keep_alive = false;
+  Duration timeout{};
   Instant deadline;
   HttpClient::Callback callback;
   HttpClient::BodyObserver on_body;
@@ -61,7 +62,7 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
     exchange.address = url->address;
     exchange.uses_tls = url->uses_tls;
     exchange.is_keep_alive = is_keep_alive && !request.read_body;
-    exchange.deadline = environment_.get_time() + timeout;
+    exchange.timeout = timeout;
     exchange.callback = std::move(callback);
     exchange.on_body = std::move(on_body);
     exchange.read_request_body = request.read_body;
@@ -71,13 +72,19 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
       request.headers.push_back({"Connection", "close"});
     }
     append_http_request(exchange.output.get_tail(), request, url->address);
-    deadlines_.emplace(exchange.deadline, stream_id);
+    restart_timeout(stream_id, exchange);
     if (reuses_stream) {
       on_stream_writable(stream_id);
     }
   }
 
  private:
+  void restart_timeout(StreamId stream_id, Exchange& exchange) {
+    deadlines_.erase({exchange.deadline, stream_id});
+    exchange.deadline = environment_.get_time() + exchange.timeout;
+    deadlines_.emplace(exchange.deadline, stream_id);
+  }
+
   void on_stream_opened(StreamId stream_id) override { on_stream_writable(stream_id); }
 
   void on_stream_writable(StreamId stream_id) override {
@@ -116,6 +123,7 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
       return;
     }
     Exchange& exchange = exchanges_.at(stream_id);
+    restart_timeout(stream_id, exchange);
     exchange.parser.add_input(data);
     Result<bool> is_complete = exchange.parser.parse_header();
     if (is_complete.value_or(false) && !exchange.is_head_request) {

@@ -28,7 +28,7 @@ class HttpClient {
   /// Sends `request` to the server at `base_url` ("http://host:port" or "https://host:port") and
   /// calls `callback` once, never during this call. Any status counts as a response; the errors
   /// are kInvalidArgument, kUnavailable, kTimeout, kTooLarge and kMalformed. A streamed request
-  /// needs its own Content-Length header.
+  /// needs its own Content-Length header. `timeout` restarts with each part of the response.
   void send_request(std::string_view base_url, const HttpRequest& request, Duration timeout,
                     Callback callback, BodyObserver on_body = {});
 

@@ -53,6 +53,8 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         connection.close()
         if fault == "wrong_bytes" and response.status == 206:
             content = secrets.token_bytes(len(content))
+        if store.damaged_bytes:
+            content = content.replace(store.damaged_bytes, bytes(len(store.damaged_bytes)))
         self.send_body(response.status, content)
 
     do_GET = do_PUT = do_DELETE = forward_request
@@ -81,6 +83,8 @@ class StoreServer(http.server.ThreadingHTTPServer):
         self.credentials_path.write_text(f"{self.access_key_id}:{self.secret}\n")
         # One of "", "down", "full", "wrong_bytes" and the keys of PROXY_REPLIES.
         self.fault = ""
+        # Replaced with zeros in every response.
+        self.damaged_bytes = b""
         self.latency_s = 0.0
         self.request_count = self.upload_bytes_max = 0
         self.tls_context: ssl.SSLContext | None = None

@@ -3,10 +3,11 @@
 import asyncio
 import os
 import random
+import shutil
 import socket
 import unittest.mock
 
-from backup_fixture import BackupClusterTest
+from backup_fixture import BackupClusterTest, read_files
 from fixture import BINARY, wait_until
 from harness.cluster import Cluster
 from store_server import PROXY_REPLIES, StoreServer
@@ -140,6 +141,22 @@ class ObjectStoreTest(BackupClusterTest):
         summary = await self.check_command("restore", self.backup_directory, "--arena", arena_id)
         new_id = summary["changed_ids"][0]["new_id"]
         self.assertEqual(await self.check_command("replay", f"{new_id}:1"), replay)
+
+    async def test_damaged_checkpoint_fails_no_backup_or_fork(self) -> None:
+        arena_id, replay = await self.record_experiment()
+        await self.wait_for_eviction(arena_id)
+        await self.check_command("backup", self.backup_directory)
+        frame = max(self.find_entry(arena_id).glob("*.checkpoint.*")).read_bytes()
+        self.store.damaged_bytes = frame[4:-8]
+        shutil.rmtree(self.backup_directory)
+        await self.empty_caches()
+        await self.check_command("backup", self.backup_directory)
+        self.assertNotIn(frame, read_files(self.backup_directory).values())
+        await self.call(self.admin, "POST", f"/v1/arenas/{arena_id}/fork", {})
+        await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}/controls")
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        self.assertEqual(await self.check_command("replay", f"{arena_id}:1"), replay)
 
     async def test_deletion_removes_no_object_of_another_cluster_in_the_bucket(self):
         directory = self.cluster.directory / "other"

@@ -1,12 +1,10 @@
 """`restore --arena` beside a copy of the arena that went through two restores."""
 
-import unittest
-
 from backup_fixture import BackupClusterTest
 
 
 class IndirectCopyTest(BackupClusterTest):
-    """A known issue: the copy of an older state blocks the restore of a deleted arena."""
+    """The copy of an older state does not block the restore of a deleted arena."""
 
     async def asyncSetUp(self):
         await super().asyncSetUp()
@@ -28,6 +26,5 @@ class IndirectCopyTest(BackupClusterTest):
         if self.exit_code != 0:
             self.assertEqual(self.output["error"]["code"], "conflict", self.output)
 
-    @unittest.expectedFailure
     def test_last_state_of_deleted_arena_is_restored(self):
         self.assertEqual(self.exit_code, 0, self.output)

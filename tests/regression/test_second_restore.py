@@ -1,6 +1,5 @@
 """What a restore concludes from the arenas that an earlier restore has left in the cluster."""
 
-import unittest
 
 from backup_fixture import OWN_COMPLETE_BACKUP, BackupClusterTest
 
@@ -58,7 +57,6 @@ class SecondRestoreTest(BackupClusterTest):
         summary = await self.check_command("restore", common_directory, "--merge")
         self.assertEqual(summary["skipped_arena_count"], 1)
 
-    @unittest.expectedFailure
     async def test_unfinished_copy_of_another_generation_releases_its_id(self):
         (arena_id,) = await self.create_arenas(1)
         link = await self.create_link(self.admin, f"/v1/arenas/{arena_id}", "student")

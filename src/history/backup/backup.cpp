@@ -125,7 +125,8 @@ class ArenaCopier {
     return data;
   }
 
-  /// With `drops_checkpoints`, those that the cluster lacks are removed from `arena`.
+  /// Removes the damaged checkpoints from `arena`, and with `drops_checkpoints` also those that the
+  /// cluster lacks.
   Result<void> copy_blobs(pb::ArenaRecord& arena, bool drops_checkpoints) {
     const Result<std::vector<std::string>> stored_names = directory_.list_blobs(entry_);
     TICKARENA_RETURN_IF_ERROR(stored_names);
@@ -143,7 +144,8 @@ class ArenaCopier {
           directory_.read_blob(entry_, name, digests_)) {
         continue;
       }
-      if (!frame && drops_checkpoints && is_recomputable_blob(name)) {
+      if (!frame && is_recomputable_blob(name) &&
+          (drops_checkpoints || frame.error().code == ErrorCode::kCorruptData)) {
         drop_checkpoint(name, arena);
         continue;
       }

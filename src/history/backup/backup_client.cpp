@@ -11,6 +11,8 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kRequestTimeout = 30s;
+/// The timeout also covers a request's body at this rate, since the threads share one link.
+constexpr size_t kUploadBytesPerSecondMin = 16 << 10;
 constexpr Duration kRetryDelay = 500ms;
 /// Each thread mostly waits for a commit, a sync or the object store.
 constexpr size_t kThreadCountMin = 8;
@@ -57,7 +59,8 @@ Result<Bytes> send_with_retries(ApiClient& client, const std::string& method,
   HttpRequest request = make_api_request(method, target, client.get_endpoint().token, body);
   request.headers.push_back({"Connection", "keep-alive"});
   for (int attempt = 1;; ++attempt) {
-    Result<Bytes> response = client.send_request(request, kRequestTimeout);
+    Result<Bytes> response = client.send_request(
+        request, kRequestTimeout + std::chrono::seconds(body.size() / kUploadBytesPerSecondMin));
     if (response || !is_transient(response.error().code) || attempt == attempt_count_max) {
       return response;
     }

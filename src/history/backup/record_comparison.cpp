@@ -1,10 +1,12 @@
 #include "history/backup/record_comparison.hpp"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "base/compression.hpp"
+#include "history/backup/record_order.hpp"
 #include "history/records/arena_blobs.hpp"
-#include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
 
 namespace tickarena {
@@ -12,65 +14,6 @@ namespace {
 
 bool is_absence(const Error& error) {
   return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruptData;
-}
-
-/// Experiments never change, and a deleted one never returns.
-bool continues_experiments(const pb::ArenaRecord& stored, const pb::ArenaRecord& current) {
-  return stored.last_experiment_id() <= current.last_experiment_id() &&
-         std::ranges::all_of(current.experiments(), [&](const pb::Experiment& experiment) {
-           const pb::Experiment* earlier = find_experiment(stored, experiment.experiment_id());
-           return earlier == nullptr
-                      ? experiment.experiment_id() > stored.last_experiment_id()
-                      : earlier->SerializeAsString() == experiment.SerializeAsString();
-         });
-}
-
-/// A revoked or erased link never returns.
-bool continues_links(const pb::ArenaAccess& stored, const pb::ArenaAccess& current) {
-  return stored.last_link_id() <= current.last_link_id() &&
-         std::ranges::all_of(current.links(), [&](const pb::ShareLink& link) {
-           const auto earlier =
-               std::ranges::find(stored.links(), link.link_id(), &pb::ShareLink::link_id);
-           return earlier == stored.links().end()
-                      ? link.link_id() > stored.last_link_id()
-                      : earlier->idempotency_key() == link.idempotency_key() &&
-                            earlier->nonce() == link.nonce() &&
-                            (link.is_revoked() || !earlier->is_revoked());
-         });
-}
-
-bool continues_participants(const pb::ArenaRecord& stored, const pb::ArenaRecord& current) {
-  const auto is_continued = [](const auto& earlier, const auto& participant) {
-    return earlier.subject() == participant.subject() &&
-           (participant.is_removed() || !earlier.is_removed());
-  };
-  return std::ranges::mismatch(stored.participants(), current.participants(), is_continued).in1 ==
-         stored.participants().end();
-}
-
-uint64_t count_saved_commands(const pb::ArenaRecord& arena) {
-  uint64_t count = arena.command_count();
-  for (const pb::LoggedTick& tick : arena.scheduled_ticks()) {
-    count += tick.commands_size();
-  }
-  return count;
-}
-
-/// True if `stored` can be an earlier state of `current`.
-bool has_earlier_records(const pb::ArenaRecord& stored, const pb::ArenaRecord& current) {
-  return stored.change_count() <= current.change_count() &&
-         count_saved_commands(stored) <= count_saved_commands(current) &&
-         stored.tail().first_tick() <= current.tail().first_tick() &&
-         stored.access().settings_revision() <= current.access().settings_revision() &&
-         stored.programs().last_program_id() <= current.programs().last_program_id() &&
-         continues_experiments(stored, current) &&
-         continues_links(stored.access(), current.access()) &&
-         continues_participants(stored, current);
-}
-
-bool is_prefix(const pb::HistoryChunk& prefix, const pb::HistoryChunk& chunk) {
-  return std::ranges::mismatch(prefix.state_hashes(), chunk.state_hashes()).in1 ==
-         prefix.state_hashes().end();
 }
 
 Result<Bytes> download_data(ApiClient& client, const pb::ArenaDescription& arena,
@@ -83,24 +26,93 @@ Result<pb::ArenaRecord> download_record(ApiClient& client, const pb::ArenaDescri
   return download_data(client, arena, "").and_then(parse_arena_record);
 }
 
-/// `current` is the record of `arena`. A later state keeps the first tick of each chunk.
-Result<bool> continues_chunk(ApiClient& client, const pb::ArenaDescription& arena,
-                             const pb::ArenaRecord& current, const pb::HistoryChunk& stored) {
-  if (current.tail().first_tick() == stored.first_tick()) {
-    return is_prefix(stored, current.tail());
+/// Compares the ticks of a backup, in ascending order, with those of the cluster's arena. Ticks
+/// that the cluster has trimmed or lost are not compared.
+class TickComparison {
+ public:
+  /// `current` is the record of `arena`.
+  TickComparison(ApiClient& client, const pb::ArenaDescription& arena,
+                 const pb::ArenaRecord& current)
+      : client_(client), arena_(arena), current_(current) {}
+
+  /// A later state keeps the first tick of each chunk.
+  Result<bool> continues_chunk(const pb::HistoryChunk& stored) {
+    if (current_.tail().first_tick() != stored.first_tick() &&
+        !std::ranges::binary_search(current_.segment_first_ticks(), stored.first_tick())) {
+      return stored.first_tick() < current_.first_tick();
+    }
+    TICKARENA_RETURN_IF_ERROR(load_chunk(stored.first_tick()));
+    if (chunk_ && std::ranges::mismatch(stored.state_hashes(), chunk_->state_hashes()).in1 !=
+                      stored.state_hashes().end()) {
+      return false;
+    }
+    if (chunk_ && chunk_->encoded_ticks().starts_with(stored.encoded_ticks())) {
+      return true;
+    }
+    // The unverified ticks of a tail may have moved to the next chunk.
+    return validate_chunk(stored).and_then([&] { return has_ticks(decode_ticks(stored)); });
   }
-  if (!std::ranges::binary_search(current.segment_first_ticks(), stored.first_tick())) {
-    return stored.first_tick() < current.first_tick();
-  }
-  const Result<pb::HistoryChunk> chunk =
-      download_data(client, arena, get_segment_name({arena.arena_id()}, {stored.first_tick()}))
-          .and_then(decompress_blob)
-          .and_then(parse_segment);
-  if (!chunk && is_absence(chunk.error())) {
+
+  /// True if the commands of `stored` are committed or scheduled for the same ticks.
+  Result<bool> has_ticks(const google::protobuf::RepeatedPtrField<pb::LoggedTick>& stored) {
+    for (const pb::LoggedTick& tick : stored) {
+      const bool is_committed = tick.tick() <= get_committed_tick(current_).value;
+      if (is_committed) {
+        TICKARENA_RETURN_IF_ERROR(load_chunk(tick.tick()));
+        if (!chunk_ || tick.tick() > get_last_tick(*chunk_).value) {
+          continue;
+        }
+        if (ticks_.empty()) {
+          TICKARENA_RETURN_IF_ERROR(validate_chunk(*chunk_));
+          ticks_ = decode_ticks(*chunk_);
+        }
+      }
+      const auto& ticks = is_committed ? ticks_ : current_.scheduled_ticks();
+      const auto same = std::ranges::find(ticks, tick.tick(), &pb::LoggedTick::tick);
+      if (!has_commands(tick, same != ticks.end() ? *same : pb::LoggedTick())) {
+        return false;
+      }
+    }
     return true;
   }
-  return chunk.map([&](const pb::HistoryChunk& segment) { return is_prefix(stored, segment); });
-}
+
+ private:
+  /// Sets `chunk_` to the last one that begins at or before `tick`, if that is readable.
+  Result<void> load_chunk(uint64_t tick) {
+    const auto& first_ticks = current_.segment_first_ticks();
+    const auto next = std::ranges::upper_bound(first_ticks, tick);
+    const bool is_in_tail = tick >= current_.tail().first_tick();
+    const uint64_t segment_tick = next == first_ticks.begin() ? 0 : *(next - 1);
+    const uint64_t first_tick = is_in_tail ? current_.tail().first_tick() : segment_tick;
+    if (std::exchange(chunk_first_tick_, first_tick) == first_tick) {
+      return {};
+    }
+    chunk_.reset();
+    ticks_.Clear();
+    if (is_in_tail) {
+      chunk_ = current_.tail();
+    } else if (first_tick != 0) {
+      Result<pb::HistoryChunk> segment =
+          download_data(client_, arena_, get_segment_name({arena_.arena_id()}, {first_tick}))
+              .and_then(decompress_blob)
+              .and_then(parse_segment);
+      if (segment) {
+        chunk_ = std::move(*segment);
+      } else if (!is_absence(segment.error())) {
+        return tl::unexpected(segment.error());
+      }
+    }
+    return {};
+  }
+
+  ApiClient& client_;
+  const pb::ArenaDescription& arena_;
+  const pb::ArenaRecord& current_;
+  uint64_t chunk_first_tick_ = 0;
+  std::optional<pb::HistoryChunk> chunk_;
+  /// Those of `chunk_` that have commands, once they are needed.
+  google::protobuf::RepeatedPtrField<pb::LoggedTick> ticks_;
+};
 
 }  // namespace
 
@@ -130,18 +142,20 @@ Result<bool> continues_record(ApiClient& client, const BackupDirectory& director
   if (!has_earlier_records(stored, *current)) {
     return false;
   }
+  TickComparison comparison(client, arena, *current);
   for (const uint64_t first_tick : stored.segment_first_ticks()) {
     const Result<pb::HistoryChunk> segment =
         directory.read_blob(entry, get_segment_name({stored.arena_id()}, {first_tick}))
             .and_then(decompress_blob)
             .and_then(parse_segment);
-    if (Result<bool> is_continued =
-            segment ? continues_chunk(client, arena, *current, *segment) : true;
+    if (Result<bool> is_continued = segment ? comparison.continues_chunk(*segment) : true;
         !is_continued.value_or(false)) {
       return is_continued;
     }
   }
-  return continues_chunk(client, arena, *current, stored.tail());
+  return comparison.continues_chunk(stored.tail()).and_then([&](bool is_continued) {
+    return is_continued ? comparison.has_ticks(stored.scheduled_ticks()) : false;
+  });
 }
 
 Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& stored,
@@ -151,25 +165,12 @@ Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& 
     return {};
   }
   TICKARENA_RETURN_IF_ERROR(current);
-  const auto make_conflict_error = [&](const std::string& field) {
+  if (const std::optional<std::string> field = find_differing_setting(stored, *current)) {
     return make_error(ErrorCode::kConflict,
                       "the cluster keeps its copy of arena_id={}, whose {} differs from this "
                       "backup's and may be from an older backup; for this backup's value, restore "
                       "into an empty cluster",
-                      arena.arena_id(), field);
-  };
-  // Both revisions are 0 for a value that was set before format version 2.
-  if (current->keeps_running() != stored.keeps_running() &&
-      current->access().settings_revision() <= get_revision(stored)) {
-    return make_conflict_error("keeps_running");
-  }
-  const int participant_count = std::min(stored.participants_size(), current->participants_size());
-  for (int index = 0; index < participant_count; ++index) {
-    if (const pb::ParticipantRecord& participant = current->participants(index);
-        participant.name() != stored.participants(index).name() &&
-        participant.opened_revision() <= get_revision(stored)) {
-      return make_conflict_error(fmt::format("display name of participant_id={}", index + 1));
-    }
+                      arena.arena_id(), *field);
   }
   return {};
 }

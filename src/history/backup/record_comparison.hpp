@@ -19,8 +19,8 @@ Result<bool> continues_record(ApiClient& client, const BackupDirectory& director
                               const std::string& entry, const pb::ArenaRecord& stored,
                               const pb::ArenaDescription& arena);
 
-/// For an `arena` that continues_record() accepts. Fails with kConflict if a display name or
-/// `keeps_running` differs from `stored`, unless `arena` records that it was set later.
+/// For an `arena` that continues_record() accepts. Fails with kConflict if
+/// find_differing_setting() names a value.
 Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& stored,
                                       const pb::ArenaDescription& arena);
 

@@ -16,6 +16,7 @@
 #include "history/backup/record_comparison.hpp"
 #include "history/backup/restore_attestation.hpp"
 #include "history/backup/restore_target.hpp"
+#include "history/backup/upload_window.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
 #include "history/records/history_chunk.hpp"
@@ -157,8 +158,9 @@ std::vector<Entries> assign_entries(const Entries& entries, uint32_t partition_c
   return queues;
 }
 
-Result<pb::ArenaDescription> post_data(ApiClient& client, const std::string& target,
-                                       const Bytes& body) {
+Result<pb::ArenaDescription> post_data(ApiClient& client, UploadWindow& window,
+                                       const std::string& target, const Bytes& body) {
+  const UploadWindow::Lease lease(window, body.size());
   const Result<Bytes> response = send_with_retries(client, "POST", target, body);
   TICKARENA_RETURN_IF_ERROR(response);
   pb::ArenaDescription description;
@@ -202,7 +204,9 @@ struct Restore {
   /// If the operator selected arenas, it requires only those, at any revision.
   BackupManifest manifest;
   bool keeps_sequential_ids = true;
+  bool has_selection = false;
   size_t entry_count = 0;
+  UploadWindow upload_window;
   std::mutex mutex;
   RestoreSummary summary;
   size_t failed_arena_count = 0;
@@ -307,9 +311,9 @@ struct Restore {
     if (manifest.is_export || (is_sequential_id(old_id) && !keeps_sequential_ids)) {
       arena.clear_arena_id();
     }
-    Result<pb::ArenaDescription> restored =
-        post_data(client, fmt::format("/v1/restore/record?partition_id={}", partition_id),
-                  serialize_arena_record(arena));
+    Result<pb::ArenaDescription> restored = post_data(
+        client, upload_window, fmt::format("/v1/restore/record?partition_id={}", partition_id),
+        serialize_arena_record(arena));
     while (restored && restored->idempotency_key() == key && !restored->next_blob_name().empty()) {
       const std::string name = rename_blob(restored->next_blob_name(), old_id);
       const Result<Bytes> frame = participant_frames.contains(name)
@@ -317,7 +321,7 @@ struct Restore {
                                       : directory.read_blob(entry, name, arena.blob_digests());
       TICKARENA_RETURN_IF_ERROR(frame);
       restored = post_data(
-          client,
+          client, upload_window,
           fmt::format("/v1/restore/blob?arena_id={}&name={}&history_id={}", restored->arena_id(),
                       restored->next_blob_name(), restored->history_id()),
           *frame);
@@ -357,9 +361,15 @@ struct Restore {
                               const pb::ArenaRecord& record, PartitionId partition_id) {
     const pb::ArenaDescription* present =
         manifest.is_export ? target.find_restored_arena(entry) : target.find_arena(entry, record);
-    const Result<bool> is_current =
+    Result<bool> is_current =
         present == nullptr ? true : has_content(client, *present, entry, record);
     TICKARENA_RETURN_IF_ERROR(is_current);
+    // A descendant under another id has its own links, so a selected arena returns beside it.
+    if (!*is_current && has_selection && present->arena_id() != record.arena_id() &&
+        is_indirect_copy(*present, entry)) {
+      present = nullptr;
+      is_current = true;
+    }
     if (!*is_current && (present->history_id() == record.properties().history_id() ||
                          is_copy_of_later_generation(*present, entry, record))) {
       return make_error(
@@ -449,6 +459,7 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
                   .target = target,
                   .on_progress = on_progress,
                   .keeps_sequential_ids = options.origin != BackupOrigin::kOtherCluster,
+                  .has_selection = !options.arena_ids.empty(),
                   .summary = {.is_backup_complete = directory->is_complete()}};
   TICKARENA_RETURN_IF_ERROR(restore.read_manifest());
   if (!options.arena_ids.empty()) {

@@ -162,6 +162,11 @@ bool RestoreTarget::has_original(const std::string& entry) const {
          BackupDirectory::is_entry_of_any_generation(entry, *arena->second);
 }
 
+bool is_indirect_copy(const pb::ArenaDescription& arena, const std::string& entry) {
+  const std::string source = get_source_entry(arena);
+  return !source.empty() && get_blob_arena_id(source) != get_blob_arena_id(entry);
+}
+
 bool is_copy_of_later_generation(const pb::ArenaDescription& arena, const std::string& entry,
                                  const pb::ArenaRecord& record) {
   const std::string source = get_source_entry(arena);

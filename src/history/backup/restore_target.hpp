@@ -53,6 +53,9 @@ class RestoreTarget {
   std::multimap<ArenaId, const pb::ArenaDescription*> copies_;
 };
 
+/// True if `arena` was restored from a backup in which it had another id than in `entry`.
+[[nodiscard]] bool is_indirect_copy(const pb::ArenaDescription& arena, const std::string& entry);
+
 /// True if `arena` was restored from a backup that followed a forced recovery after `record`.
 [[nodiscard]] bool is_copy_of_later_generation(const pb::ArenaDescription& arena,
                                                const std::string& entry,

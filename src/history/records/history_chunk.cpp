@@ -102,7 +102,9 @@ Bytes cut_segment(pb::HistoryChunk& chunk) {
 }
 
 Result<void> validate_chunk(const pb::HistoryChunk& chunk) {
-  bool is_valid = chunk.first_tick() != 0 && chunk.first_tick() <= INT64_MAX &&
+  // An import that ends at the greatest tick has an empty tail after it.
+  const uint64_t first_tick_max = uint64_t{INT64_MAX} + (chunk.tick_count() == 0 ? 1 : 0);
+  bool is_valid = chunk.first_tick() != 0 && chunk.first_tick() <= first_tick_max &&
                   chunk.tick_count() <= UINT32_MAX &&
                   static_cast<uint64_t>(chunk.state_hashes_size()) <= chunk.tick_count() &&
                   chunk.command_offsets_size() == chunk.command_ticks_size() &&

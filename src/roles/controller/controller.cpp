@@ -420,7 +420,7 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
     leadership_->partition_loads[PartitionId{load.partition_id()}] = load;
   }
   if (!report.revocations().empty()) {
-    merge_revocations(report.revocations(), leadership_->unsaved_revocations);
+    leadership_->unsaved_revocations.add_revocations(report.revocations());
     schedule_update();
   }
   const auto saved = nodes_.find(node_id);
@@ -545,8 +545,7 @@ void Controller::propose_changes(Instant now) {
       update.add_removed_node_ids(node_id.value);
     }
   }
-  write_revocations(std::exchange(leadership_->unsaved_revocations, {}),
-                    *update.mutable_revocations());
+  leadership_->unsaved_revocations.take_revocations(revocations_, *update.mutable_revocations());
   if (leadership_->reported_version > version_) {
     update.set_cluster_version(leadership_->reported_version);
   }

@@ -15,6 +15,7 @@
 #include "roles/controller/partition_planner.hpp"
 #include "roles/controller/partition_recovery.hpp"
 #include "roles/controller/partition_tracker.hpp"
+#include "roles/controller/revocation_queue.hpp"
 
 namespace tickarena {
 
@@ -89,7 +90,7 @@ class Controller final : private StateMachineProvider,
     Instant reports_complete_time{};
     /// Reported descriptions that differ from the replicated ones.
     std::map<NodeId, pb::NodeDescription> unsaved_nodes;
-    std::map<std::string, int64_t> unsaved_revocations;
+    RevocationQueue unsaved_revocations;
     /// Plans are made on applied state only, so one proposal is in flight at a time.
     bool has_unapplied_proposal = false;
     std::deque<QueuedRequest> queued_requests;

@@ -103,6 +103,24 @@ TEST_F(HttpTest, ClientReusesAStreamOnlyOnRequestAndWhileItIsOpen) {
   EXPECT_NE(get_stream_id({.target = "/5", .headers = headers}), second_id);
 }
 
+TEST_F(HttpTest, ClientWaitsForAResponseThatKeepsArriving) {
+  std::optional<Result<HttpResponse>> response;
+  client.send_request("http://server", {.target = "/hold"}, 1s,
+                      [&](Result<HttpResponse> result) { response = std::move(result); });
+  simulation.run_for(100ms);
+  std::function<void(Result<Bytes>)> send_part;
+  echo.server.respond(echo.last_stream_id, {.body = "a", .read_body = [&](auto callback) {
+                                              send_part = std::move(callback);
+                                            }});
+  for (const char* part : {"b", "c", "d", ""}) {
+    simulation.run_for(600ms);
+    ASSERT_FALSE(response);
+    std::exchange(send_part, {})(Bytes(part));
+  }
+  simulation.run_for(100ms);
+  EXPECT_EQ(response.value().value().body, "abcd");
+}
+
 TEST_F(HttpTest, ClientReportsEachKindOfFailure) {
   EXPECT_EQ(send_request("ftp://server", {}).error().code, ErrorCode::kInvalidArgument);
   EXPECT_EQ(send_request("http://server:81", {}).error().code, ErrorCode::kUnavailable);

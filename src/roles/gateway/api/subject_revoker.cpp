@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/auth/key_records.hpp"
+#include "cluster/subject_revocations.hpp"
 
 namespace tickarena {
 namespace {
@@ -12,6 +13,12 @@ constexpr Duration kRevocationPollInterval = 20ms;
 
 std::optional<pb::KeyEntry> parse_record(const pb::SubjectRevocation& revocation) {
   return parse_key_record(revocation.subject(), revocation.revoked_at_unix_s());
+}
+
+tl::unexpected<Error> make_limit_error(const pb::SubjectRevocation& revocation) {
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the cluster has the maximum of {} revocations; replace the token key",
+                    get_revocation_count_max(revocation.is_restored()));
 }
 
 }  // namespace
@@ -40,16 +47,15 @@ Result<void> SubjectRevoker::check_limit(const pb::SubjectRevocation& revocation
   }
   const size_t stored_count =
       is_key_record ? format_key_records(map.keys()).size() : map.revocations_size();
-  if (stored_count + new_subjects.size() > kRevocationCountMax) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the cluster has the maximum of {} revocations; replace the token key",
-                      kRevocationCountMax);
+  if (stored_count + new_subjects.size() > get_revocation_count_max(revocation.is_restored())) {
+    return make_limit_error(revocation);
   }
   return {};
 }
 
 void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, bool is_restored,
                                     Callback callback) {
+  revocation.set_is_restored(is_restored);
   Result<void> checked = check_limit(revocation);
   if (const std::optional<pb::KeyEntry> record = parse_record(revocation); checked && record) {
     checked = check_restored_key_record(KeyRegistry(cluster_.get_map().keys()), *record);
@@ -58,8 +64,8 @@ void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, bool is_re
     callback(checked);
     return;
   }
-  pending_.push_back({std::move(revocation), is_restored, std::move(callback),
-                      environment_.get_time() + kTimeout});
+  pending_.push_back(
+      {std::move(revocation), std::move(callback), environment_.get_time() + kTimeout});
 }
 
 void SubjectRevoker::add_load(pb::NodeReport& report) {
@@ -94,6 +100,13 @@ void SubjectRevoker::on_map_changed() {
   }
 }
 
+bool SubjectRevoker::is_refused(const Pending& pending) const {
+  const pb::SubjectRevocation& revocation = pending.revocation;
+  return std::cmp_greater_equal(cluster_.get_map().revocations_size(),
+                                get_revocation_count_max(revocation.is_restored())) &&
+         !parse_record(revocation) && find_subject(revocation.subject()) == nullptr;
+}
+
 bool SubjectRevoker::is_complete(const Pending& pending) const {
   const auto lacks_revocation = [&](const pb::NodeEntry& node) {
     return node.is_alive() &&
@@ -107,8 +120,9 @@ bool SubjectRevoker::is_complete(const Pending& pending) const {
                 std::pair(map.term(), map.acknowledged_sequence()) >= pending.map_position
           : std::ranges::none_of(map.nodes(), lacks_revocation);
   return pending.map_position &&
-         (pending.is_restored || environment_.get_wall_time().time_since_epoch().count() >
-                                     pending.revocation.revoked_at_unix_s()) &&
+         (pending.revocation.is_restored() ||
+          environment_.get_wall_time().time_since_epoch().count() >
+              pending.revocation.revoked_at_unix_s()) &&
          is_acknowledged;
 }
 
@@ -118,7 +132,9 @@ Instant SubjectRevoker::poll() {
   }
   const Instant now = environment_.get_time();
   for (Pending& pending : std::exchange(pending_, {})) {
-    if (now < pending.deadline && !is_complete(pending)) {
+    if (is_refused(pending)) {
+      pending.callback(make_limit_error(pending.revocation));
+    } else if (now < pending.deadline && !is_complete(pending)) {
       pending_.push_back(std::move(pending));
     } else if (pending.map_position) {
       pending.callback({});

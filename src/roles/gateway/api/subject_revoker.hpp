@@ -16,21 +16,18 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
   using Callback = std::function<void(Result<void> result)>;
 
   static constexpr Duration kTimeout = 5s;
-  /// Stored and pending revocations; one of a further subject fails with kLimitExceeded.
-  /// Key records count separately, so that a restore can repeat them beside a full list.
-  static constexpr size_t kRevocationCountMax = 4'096;
 
   SubjectRevoker(Environment& environment, ClusterClient& cluster);
 
   /// Calls `callback` once. After an error of kTimeout the outcome is unknown. Success waits until
   /// every live node has the revocation and, unless `is_restored`, the revoked second has ended, so
-  /// a later token is valid.
+  /// a later token is valid. Fails with kLimitExceeded beyond get_revocation_count_max(), for which
+  /// key records count separately, so that a restore can repeat them beside a full list.
   void revoke_subject(pb::SubjectRevocation revocation, bool is_restored, Callback callback);
 
  private:
   struct Pending {
     pb::SubjectRevocation revocation;
-    bool is_restored = false;
     Callback callback;
     Instant deadline;
     /// The term and sequence of the first map that has the revocation.
@@ -44,6 +41,8 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
   [[nodiscard]] const pb::SubjectRevocation* find_subject(const std::string& subject) const;
   [[nodiscard]] bool is_stored(const pb::SubjectRevocation& revocation) const;
   [[nodiscard]] Result<void> check_limit(const pb::SubjectRevocation& revocation) const;
+  /// True if the controller will never store it, because other gateways have filled the list.
+  [[nodiscard]] bool is_refused(const Pending& pending) const;
   [[nodiscard]] bool is_complete(const Pending& pending) const;
 
   Environment& environment_;

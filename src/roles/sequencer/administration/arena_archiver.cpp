@@ -196,12 +196,31 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
   }
   record_coverage("sequencer.archival");
   use_times_.erase(arena_id);
-  moving_arena_ids_.insert(arena_id);
-  pb::ArenaArchival& archival = *context_.add_record(arena_id).mutable_archival();
+  pb::ArenaArchival archival;
   archival.set_revision(get_revision(arena));
   archival.set_unix_s(get_unix_s_max());
   archival.set_is_expired(is_expired(arena));
   archival.set_retains_blob_digests(archival.is_expired());
+  propose_archival(arena_id, archival);
+}
+
+void ArenaArchiver::propose_archival(ArenaId arena_id, const pb::ArenaArchival& archival) {
+  if (!context_.blobs.get_pack_store().is_configured() ||
+      context_.node.options.offload.local_period != 0s) {
+    *context_.add_record(arena_id).mutable_archival() = archival;
+    moving_arena_ids_.insert(arena_id);
+    return;
+  }
+  // The eviction that follows frees the arena's space, so this must also commit on full disks.
+  pb::SequencerEntry entry;
+  context_.set_entry_header(entry);
+  entry.set_deadline_ns(to_nanoseconds(context_.node.environment.get_time()));
+  pb::ControlRecord& record = *entry.add_records();
+  record.set_arena_id(arena_id.value);
+  *record.mutable_archival() = archival;
+  if (context_.node.log_host.propose_deletion(context_.partition_id, entry.SerializeAsString())) {
+    moving_arena_ids_.insert(arena_id);
+  }
 }
 
 void ArenaArchiver::sweep_archived_arenas() {

@@ -48,6 +48,7 @@ class ArenaArchiver {
   void load_arena(ArenaId arena_id);
   void fail_deferred_requests(ArenaId arena_id, const Error& error);
   void sweep_resident_arena(const pb::ArenaRecord& arena, Instant now);
+  void propose_archival(ArenaId arena_id, const pb::ArenaArchival& archival);
   void sweep_archived_arenas();
   [[nodiscard]] bool is_expired(const pb::ArenaRecord& arena) const;
   [[nodiscard]] int64_t get_local_unix_s() const;

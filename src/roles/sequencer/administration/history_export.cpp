@@ -82,19 +82,21 @@ void ArenaService::export_history(const pb::ExportHistoryRequest& request,
   }
   read_history_page(
       context_.blobs, *arena, *page,
-      [this, token = lifetime_.get_token(), request, responder, page = *page](Result<Bytes> bytes) {
-        if (!bytes && bytes.error().code == ErrorCode::kUnavailable && !token.expired() &&
-            is_recomputable_blob(page.state_name)) {
-          pb::ExportHistoryRequest earlier_request = request;
-          earlier_request.set_first_tick(page.first_tick.value - 1);
-          export_history(earlier_request, responder);
-          return;
-        }
+      [responder](Result<Bytes> bytes) {
         responder.send(bytes.map([](Bytes& history) {
           pb::ArenaResponse response;
           response.set_history(std::move(history));
           return response;
         }));
+      },
+      [this, token = lifetime_.get_token(), partition_id = context_.partition_id,
+       earlier_request = request, responder, first_tick = page->first_tick]() mutable {
+        if (token.expired()) {
+          responder.send(make_not_leader_error(partition_id));
+          return;
+        }
+        earlier_request.set_first_tick(first_tick.value - 1);
+        export_history(earlier_request, responder);
       });
 }
 

@@ -31,6 +31,12 @@ ArenaId ArenaIdAllocator::allocate_sequential_id(ArenaId preferred_id) {
 }
 
 ArenaId ArenaIdAllocator::allocate_id() {
+  const ArenaId arena_id = reserve_id();
+  mark_used(arena_id);
+  return arena_id;
+}
+
+ArenaId ArenaIdAllocator::reserve_id() {
   uint64_t previous_number = get_highest_number();
   if (next_gap_ != pb::SERIAL_NUMBER_GAP_NONE && gap_seed_ != 0) {
     previous_number = std::max(previous_number, kSequentialSerialNumberMax);
@@ -41,7 +47,6 @@ ArenaId ArenaIdAllocator::allocate_id() {
   }
   next_gap_ = pb::SERIAL_NUMBER_GAP_NONE;
   reserved_number_ = previous_number + 1;
-  used_numbers_.add(reserved_number_);
   return make_arena_id(partition_id_, reserved_number_);
 }
 

@@ -22,6 +22,8 @@ class ArenaIdAllocator {
   ArenaId allocate_sequential_id(ArenaId preferred_id);
   /// Returns an id above all used and reserved ones, and marks it as used.
   ArenaId allocate_id();
+  /// As allocate_id(), but a restored arena can still get the id.
+  ArenaId reserve_id();
 
   /// True if an arena of this history has, or had, `arena_id`. Members and routers may still hold
   /// a deleted arena's data, so no restored arena gets its id.

@@ -1,11 +1,13 @@
 #include "roles/sequencer/state/arena_lifecycle.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/compression.hpp"
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
+#include "history/records/creation_keys.hpp"
 #include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
 #include "history/records/stored_blobs.hpp"
@@ -18,6 +20,19 @@ namespace {
 std::string_view get_restore_source(const pb::ArenaRecord& arena) {
   const std::string_view key = arena.properties().idempotency_key();
   return key.substr(0, key.find(':'));
+}
+
+/// Returns true if the restored records `left` and `right`, of one id, descend from one creation.
+bool is_copy_of_same_arena(const pb::ArenaRecord& left, const pb::ArenaRecord& right,
+                           uint32_t entry_version) {
+  // A restore or a forced recovery between two backups changes the source, but none of these.
+  const auto get_origin = [](const pb::ArenaProperties& properties) {
+    return std::tuple(properties.idempotency_key().starts_with("restore-"), properties.owner(),
+                      properties.created_at_unix_s(),
+                      get_original_creation_key(properties.idempotency_key()));
+  };
+  return get_restore_source(left) == get_restore_source(right) ||
+         (entry_version >= 4 && get_origin(left.properties()) == get_origin(right.properties()));
 }
 
 /// A member that misses the removal of an earlier copy and installs a snapshot keeps its files, so
@@ -105,6 +120,7 @@ Result<pb::ArenaDescription> ArenaLifecycle::apply_creation(pb::ControlRecord& r
       return describe_created_arena({ticket.arena_id()}, record);
     }
     directory.use_ticket(ticket.ticket_id(), ticket.arena_id());
+    table_.mark_id_used({ticket.arena_id()});
     return insert_new_arena({ticket.arena_id()}, record);
   });
 }
@@ -146,7 +162,7 @@ pb::ArenaDescription ArenaLifecycle::restore_arena(pb::ArenaRecord& arena) {
   pb::ArenaRecord* previous = table_.find_arena_to_change(preferred_id);
   if (table_.get_entry_version() >= 2 && previous != nullptr &&
       previous->missing_blob_count() != 0 &&
-      get_restore_source(*previous) == get_restore_source(arena) &&
+      is_copy_of_same_arena(*previous, arena, table_.get_entry_version()) &&
       inherit_uploaded_digests(previous->blob_digests(), arena)) {
     delete_arena(*previous, /*retains_blob_digests=*/false);
   } else {
@@ -155,6 +171,7 @@ pb::ArenaDescription ArenaLifecycle::restore_arena(pb::ArenaRecord& arena) {
     const ArenaId arena_id = table_.allocate_arena_id(can_reuse_id ? preferred_id : ArenaId{});
     if (arena_id == preferred_id) {
       deleted_restores.erase_digests(arena_id);
+      table_.get_directory().fence_creation(arena_id);
     } else {
       arena.clear_blob_digests();
       arena.set_arena_id(arena_id.value);

@@ -59,7 +59,7 @@ class ArenaTable {
   [[nodiscard]] DirectoryState& get_directory() { return directory_; }
   [[nodiscard]] PackRegistry& get_pack_registry() { return pack_registry_; }
   Result<pb::DirectoryChangeResult> change_directory(const pb::DirectoryChange& change) {
-    return directory_.apply_change(change, id_allocator_);
+    return directory_.apply_change(change, id_allocator_, entry_version_);
   }
   [[nodiscard]] RecentCreations& get_recent_creations() { return recent_creations_; }
   [[nodiscard]] DeletedRestores& get_deleted_restores() { return deleted_restores_; }

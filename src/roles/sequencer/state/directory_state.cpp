@@ -13,13 +13,17 @@ tl::unexpected<Error> make_incomplete_index_error(PartitionId partition_id) {
 }
 
 Result<pb::DirectoryChangeResult> DirectoryState::apply_change(const pb::DirectoryChange& change,
-                                                               ArenaIdAllocator& id_allocator) {
+                                                               ArenaIdAllocator& id_allocator,
+                                                               uint32_t entry_version) {
   pb::DirectoryChangeResult result;
   switch (change.body_case()) {
     case pb::DirectoryChange::kIssuedTicket: {
       pb::Ticket& ticket = tickets_[change.issued_ticket().ticket_id()] = change.issued_ticket();
       if (ticket.is_creation()) {
-        ticket.set_arena_id(id_allocator.allocate_id().value);
+        // A forced recovery or a rollback can keep a ticket and lose its creation. The arena must
+        // then return from a backup under its id.
+        ticket.set_arena_id(
+            (entry_version >= 4 ? id_allocator.reserve_id() : id_allocator.allocate_id()).value);
       }
       *result.mutable_issued_ticket() = ticket;
       break;
@@ -62,6 +66,13 @@ Result<pb::DirectoryChangeResult> DirectoryState::apply_change(const pb::Directo
 void DirectoryState::begin_generation() {
   tickets_.clear();
   header_.set_is_complete(false);
+}
+
+void DirectoryState::fence_creation(ArenaId arena_id) {
+  std::erase_if(tickets_, [&](const auto& ticket) {
+    return ticket.second.is_creation() && ticket.second.result_id() == 0 &&
+           ticket.second.arena_id() == arena_id.value;
+  });
 }
 
 Result<pb::Ticket> DirectoryState::find_ticket(uint64_t ticket_id) const {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/error.hpp"
+#include "history/records/arena_blobs.hpp"
 #include "roles/sequencer/state/arena_id_allocator.hpp"
 #include "roles/sequencer/state/owner_index.hpp"
 
@@ -18,7 +19,8 @@ class DirectoryState {
   explicit DirectoryState(PartitionId partition_id) : partition_id_(partition_id) {}
 
   Result<pb::DirectoryChangeResult> apply_change(const pb::DirectoryChange& change,
-                                                 ArenaIdAllocator& id_allocator);
+                                                 ArenaIdAllocator& id_allocator,
+                                                 uint32_t entry_version = kPartitionFormatVersion);
   /// Follows a forced recovery, which may have lost entries and fences.
   void begin_generation();
 
@@ -28,6 +30,8 @@ class DirectoryState {
   void use_ticket(uint64_t ticket_id, uint64_t result_id) {
     tickets_.at(ticket_id).set_result_id(result_id);
   }
+  /// Fences the unused ticket, if any, that would create `arena_id`.
+  void fence_creation(ArenaId arena_id);
   [[nodiscard]] const Tickets& get_tickets() const { return tickets_; }
 
   /// Fails with kUnavailable unless the index has an entry for each arena of `owner`.

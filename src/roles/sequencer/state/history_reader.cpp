@@ -25,6 +25,12 @@ int count_segments_through(const pb::ArenaRecord& arena, Tick tick) {
                           first_ticks.begin());
 }
 
+/// Returns true if `error`, from the read of a checkpoint, calls for an earlier state. An outage of
+/// the object store does not, because the checkpoint returns with it.
+bool is_checkpoint_missing(const Error& error) {
+  return error.code == ErrorCode::kCorruptData || !is_object_store_error(error.message);
+}
+
 /// Tries `candidates`, pairs of a blob name and a state without data, from the last to the first.
 void load_base_state(const std::shared_ptr<PartitionBlobs>& blobs,
                      std::vector<std::pair<std::string, pb::BaseState>> candidates,
@@ -48,7 +54,7 @@ void load_base_state(const std::shared_ptr<PartitionBlobs>& blobs,
     if (data) {
       state->set_data(std::move(*data));
       on_read(std::move(*state));
-    } else if (candidates.empty()) {
+    } else if (candidates.empty() || !is_checkpoint_missing(data.error())) {
       on_read(tl::unexpected(data.error()));
     } else {
       record_coverage("sequencer.checkpoint_unavailable");
@@ -143,7 +149,7 @@ void continue_search(const std::shared_ptr<OutcomeSearch>& search) {
 }  // namespace
 
 void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, PageRequest request,
-                       std::function<void(Result<Bytes>)> on_read) {
+                       std::function<void(Result<Bytes>)> on_read, Task on_checkpoint_missing) {
   const ArenaId arena_id{arena.arena_id()};
   const bool is_in_tail = request.first_tick.value >= arena.tail().first_tick();
   if ((!request.state_name.empty() || !is_in_tail) &&
@@ -167,6 +173,7 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
   };
   if (!request.state_name.empty()) {
     finish = [page, request, blobs = blobs.shared_from_this(), finish,
+              on_checkpoint_missing = std::move(on_checkpoint_missing),
               finish_state =
                   explain_loss(arena, request.state_name, finish)](const Result<void>& result) {
       if (!result) {
@@ -185,7 +192,15 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
                               state);
             return {};
           },
-          finish_state);
+          [=](const Result<void>& state_result) {
+            if (!state_result && on_checkpoint_missing &&
+                is_recomputable_blob(request.state_name) &&
+                is_checkpoint_missing(state_result.error())) {
+              on_checkpoint_missing();
+            } else {
+              finish_state(state_result);
+            }
+          });
     };
   }
 

@@ -26,9 +26,10 @@ struct PageRequest {
 };
 
 /// Produces a serialized HistoryPage. A page within the tail is produced inline; all other work
-/// runs in the background. Fails with kOverloaded if too many reads are in progress.
+/// runs in the background. Fails with kOverloaded if too many reads are in progress. If the
+/// state is a lost checkpoint, a non-empty `on_checkpoint_missing` runs instead of `on_read`.
 void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, PageRequest request,
-                       std::function<void(Result<Bytes>)> on_read);
+                       std::function<void(Result<Bytes>)> on_read, Task on_checkpoint_missing = {});
 
 /// Produces the newest readable checkpoint at or before `last_tick`, or else the state with
 /// which the history begins.

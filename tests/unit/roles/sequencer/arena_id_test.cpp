@@ -50,6 +50,43 @@ TEST(ArenaIdAllocator, IdsAscendAndStayExactAsJsonNumbers) {
   EXPECT_LT(previous_id.value, limits::kArenaIdMax);
 }
 
+TEST_F(Members, RestoredArenaTakesTheIdOfATicketWhoseCreationWasLost) {
+  start_members();
+  const auto restore_arena = [&](uint64_t id) {
+    pb::ArenaRecord record;
+    record.set_arena_id(id);
+    record.mutable_properties()->set_idempotency_key(fmt::format("restore-{}", id));
+    record.set_first_tick(1);
+    record.mutable_tail()->set_first_tick(1);
+    pb::ArenaRequest request;
+    request.mutable_restore()->set_record(record.SerializeAsString());
+    return call_leader(request).arena().arena_id();
+  };
+  const pb::Ticket dropped_ticket = issue_creation_ticket();
+  wipe_node(node_b);
+  wipe_node(node_c);
+  simulation.run_for(5s);
+  force_recovery(node_a);
+  start_node(node_b);
+  start_node(node_c);
+  simulation.run_for(10s);
+  // As after a rollback of all disks, which keeps a ticket open.
+  const pb::Ticket open_ticket = issue_creation_ticket();
+  EXPECT_EQ(restore_arena(dropped_ticket.arena_id()), dropped_ticket.arena_id());
+  EXPECT_EQ(restore_arena(open_ticket.arena_id()), open_ticket.arena_id());
+
+  pb::ArenaRequest creation;
+  creation.set_partition_id(kPartitionId.value);
+  creation.set_ticket_id(open_ticket.ticket_id());
+  creation.mutable_create()->set_idempotency_key("late");
+  creation.mutable_create()->set_scene(Bytes(kScene));
+  const uint64_t request_id = get_gateway().send_request(wait_for_leader(), creation);
+  wait_until([&] { return get_gateway().responses.contains(request_id); });
+  EXPECT_EQ(ErrorCode(get_gateway().responses[request_id].error_code()), ErrorCode::kOverloaded);
+  ASSERT_EQ(delete_arena().error_message(), "");
+  EXPECT_NE(restore_arena(arena_id.value), arena_id.value);
+}
+
 TEST_F(Members, UncommittedCreationOfAForcedSurvivorDoesNotTakeALostId) {
   has_arena_id_gaps = true;
   start_members();

@@ -445,6 +445,24 @@ TEST_F(ObjectStorage, PowerLossAtAnyStepLosesNothingAndLeavesNoObject) {
   expect_empty_bucket_after_deletion();
 }
 
+TEST_F(ObjectStorage, UnusedArenaIsArchivedAndEvictedFromFullDisks) {
+  log_options.segment_bytes = 1 << 20;
+  options.archival_delay = 100s;
+  start_members();
+  arena_id = {create_arena("unused").arena().arena_id()};
+  simulation.run_for(10s);
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).get_disk().set_full(true);
+  }
+  simulation.run_for(60s);
+  ASSERT_THAT(create_arena("refused").error_message(), HasSubstr("free disk space"));
+  ASSERT_EQ(count_arena_files(node_a), 1);
+  simulation.run_for(60s);
+  for (const NodeId node_id : kSequencerIds) {
+    EXPECT_EQ(count_arena_files(node_id), 0);
+  }
+}
+
 TEST_F(ObjectStorage, UploadsFreeFullDisksOnceTheStoreReturns) {
   log_options.segment_bytes = 1 << 20;
   options.offload.local_period = 1h;

@@ -1,0 +1,80 @@
+"""`restore --merge` after a rollback that has lost one change of each arena."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any
+
+from backup_fixture import BackupClusterTest
+from fixture import wait_until
+
+
+@dataclass
+class Classroom:
+    arena_id: int
+    path: str
+    student_token: str
+
+
+class MergeLossTest(BackupClusterTest):
+    async def create_classroom(self) -> Classroom:
+        body = {"name": "Race", "scene": {"kind": "collect"}}
+        arena_id = (await self.call(self.admin, "POST", "/v1/arenas", body))["id"]
+        path = f"/v1/arenas/{arena_id}"
+        link = await self.create_link(self.admin, path, "student")
+        tokens = [await self.join(link, name=name) for name in ("Ada", "Bob")]
+        for token in tokens:
+            session, error = await self.open_session(token)
+            self.assertIsNone(error)
+            await session.close()
+        program = {"name": "main", "language": "python", "source": "one"}
+        await self.call(tokens[0], "POST", f"{path}/programs", program)
+        classroom = Classroom(arena_id, path, tokens[0])
+        await self.approve_name(classroom, 1, "Ada")
+        return classroom
+
+    async def approve_name(self, classroom: Classroom, participant_id: int, name: str) -> None:
+        body = {"names": [{"id": participant_id, "name": name}]}
+        await self.call(self.admin, "POST", f"{classroom.path}/names", body)
+
+    async def wait_for_hibernation(self) -> None:
+        async def are_hibernated() -> bool:
+            arenas = (await self.call(self.admin, "GET", "/v1/arenas"))["arenas"]
+            return all(arena["state"] == "hibernated" for arena in arenas)
+
+        await wait_until(are_hibernated)
+
+    async def test_only_arenas_that_lost_a_change_fail(self) -> None:
+        def send(method: str, suffix: str, body: Any = None) -> Callable[[Classroom], Awaitable]:
+            return lambda room: self.call(room.student_token, method, room.path + suffix, body)
+
+        changes = {
+            "version": send("POST", "/programs/1", {"source": "two", "base_version": 1}),
+            "run": send("POST", "/inputs", {"round": 1, "program_id": 1, "version": 1}),
+            "keys": send("POST", "/inputs", {"round": 1, "uses_keys": True}),
+            "withdrawal": lambda room: self.approve_name(room, 1, ""),
+            "deletion": lambda room: self.call(self.admin, "DELETE", f"{room.path}/programs/1"),
+        }
+        classrooms = {name: await self.create_classroom() for name in changes}
+        spared = await self.create_classroom()
+        await self.wait_for_hibernation()
+        await self.copy_disks()
+        for name, change in changes.items():
+            await change(classrooms[name])
+        await self.check_command("backup", self.backup_directory)
+        await self.roll_back_disks()
+
+        for change in changes.values():
+            await change(spared)
+        for classroom in classrooms.values():
+            await self.approve_name(classroom, 2, "Bob")
+            for _ in range(5):
+                await self.pause_arena(classroom.arena_id)
+        await self.wait_for_hibernation()
+        for name, classroom in classrooms.items():
+            with self.subTest(name):
+                arguments = self.backup_directory, "--arena", classroom.arena_id
+                self.assertIn("lacks changes", await self.get_failure("restore", *arguments))
+        arguments = self.backup_directory, "--arena", spared.arena_id
+        self.assertEqual(
+            (await self.check_command("restore", *arguments))["skipped_arena_count"], 1
+        )
