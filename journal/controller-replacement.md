@@ -17,11 +17,22 @@ is no list and the configuration applies, so other clusters store and send what 
 **Forced recovery.** The controller's plan needs promises from a majority of the desired voters, and the count included the survivor
 unconditionally. A replaced host that still has its log is a survivor outside the set: with hosts 1, 2 and 4, the pairs (3, 1) and (2, 4)
 would both have been majorities. It no longer counts itself. Majorities of two successive lists can still be disjoint, but only with the replaced
-host in one of them, and while neither of that pair reaches a node that knows the newer list. One request changes one voter, and
+host in one of them, and while neither of that pair reaches a node that knows the newer list. One request changes one host, and
 guarantees.md states the rest as an assumption.
 
 **Identity.** A list names its history. An empty sequencer takes none: the running routers of a wiped cluster would give a new cluster a
-desired voter that may not exist. Other roles return to their configuration when the history changes, and dial its hosts while they know no leader.
+desired voter that may not exist. When the history changes, other roles take the hosts from the new history's map. Until then they keep the old list's hosts, and dial
+the configured ones while they know no leader.
+
+**Addresses.** A host's address had three sources: the configuration as read at the start, the list, and the host's registration. Once there is a list, the
+registration decides, and the controller copies it into the list. The other two only lead to the first map, the configuration before the list, because
+an operator who moves all hosts changes only that.
+
+| Rejected | Why |
+|---|---|
+| No addresses in the list | After a restart of all nodes with outdated files, the new hosts would not find each other |
+| The list alone | A copied or moved cluster would have no address that works, and so no leader to correct the list |
+| Dialing all known addresses in turn | A further mechanism, which keeps dialing addresses that are known to be dead |
 
 ## What the tests found
 

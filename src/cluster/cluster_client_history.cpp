@@ -28,8 +28,7 @@ bool ClusterClient::admit_message(NodeId node_id, const pb::ClusterMessage& mess
              (is_current || (message.has_map() && history_id_ == kNoHistory))) {
     const bool had_history = std::exchange(history_id_, history_id) != kNoHistory;
     if (hosts_.is_committed() && hosts_.get_list().cluster_history_id() != history_id.value) {
-      hosts_.clear_list();
-      handle_hosts_change();
+      hosts_.expire_list();
     }
     if (had_history || std::ranges::any_of(peer_history_ids_, [&](const auto& entry) {
           return !are_histories_compatible(entry.second, history_id);

@@ -125,6 +125,10 @@ void ClusterClient::handle_map_change() {
   can_omit_report_ &= !map_.requests_reports();
   raise_version(map_.cluster_version());
   adopt_controller_hosts(map_.controller_hosts());
+  hosts_.apply_map(map_);
+  if (auto addresses = hosts_.list_addresses(); addresses != links_.get_controllers()) {
+    links_.set_controllers(std::move(addresses));
+  }
   if (const auto controller = leaders_.find(kControllerPartitionId); controller != leaders_.end()) {
     retain_map_state(controller->second.term);
   }

@@ -4,6 +4,9 @@
 #include <set>
 #include <utility>
 
+#include "base/hash.hpp"
+#include "cluster/map_delta.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -22,6 +25,25 @@ bool is_well_formed(const pb::ControllerHosts& list) {
 
 }  // namespace
 
+// Layout of the file: checksum of the rest (8 bytes), ControllerHosts.
+Bytes encode_hosts_file(const pb::ControllerHosts& list) {
+  const Bytes body = list.SerializeAsString();
+  Bytes checksum;
+  ByteWriter(checksum).write(hash_bytes(body));
+  return checksum + body;
+}
+
+Result<pb::ControllerHosts> decode_hosts_file(ByteView content) {
+  ByteReader reader(content);
+  pb::ControllerHosts list;
+  if (const auto checksum = reader.read<uint64_t>();
+      checksum != hash_bytes(reader.get_remaining()) ||
+      !list.ParseFromString(Bytes(reader.get_remaining()))) {
+    return make_error(ErrorCode::kCorruptData, "the file is damaged");
+  }
+  return list;
+}
+
 bool is_newer_list(const pb::ControllerHosts& left, const pb::ControllerHosts& right) {
   return left.revision() != right.revision() ? left.revision() > right.revision()
                                              : left.SerializeAsString() > right.SerializeAsString();
@@ -29,7 +51,10 @@ bool is_newer_list(const pb::ControllerHosts& left, const pb::ControllerHosts& r
 
 ControllerHostList::ControllerHostList(std::vector<ControllerAddress> configured_hosts)
     : configured_hosts_(std::move(configured_hosts)) {
-  clear_list();
+  for (const auto& [node_id, peer_address] : configured_hosts_) {
+    list_.add_hosts()->set_node_id(node_id.value);
+    known_addresses_[node_id] = peer_address;
+  }
 }
 
 bool ControllerHostList::adopt_list(const pb::ControllerHosts& list) {
@@ -38,15 +63,29 @@ bool ControllerHostList::adopt_list(const pb::ControllerHosts& list) {
     return false;
   }
   list_ = list;
+  has_adopted_list_ = true;
   return true;
 }
 
-void ControllerHostList::clear_list() {
-  list_.Clear();
-  for (const ControllerAddress& address : configured_hosts_) {
-    pb::ControllerHost& host = *list_.add_hosts();
-    host.set_node_id(address.node_id.value);
-    host.set_peer_address(address.peer_address);
+void ControllerHostList::expire_list() {
+  list_.clear_revision();
+  list_.clear_cluster_history_id();
+}
+
+void ControllerHostList::apply_map(const pb::ClusterMap& map) {
+  if (!has_adopted_list_) {
+    return;
+  }
+  if (!is_committed()) {
+    list_.clear_hosts();
+    for (const uint32_t node_id : map.controller_node_ids()) {
+      list_.add_hosts()->set_node_id(node_id);
+    }
+  }
+  for (const pb::ControllerHost& host : list_.hosts()) {
+    if (const pb::NodeEntry* node = find_map_entry(map.nodes(), host.node_id())) {
+      known_addresses_[{host.node_id()}] = node->description().peer_address();
+    }
   }
 }
 
@@ -54,11 +93,13 @@ std::vector<ControllerAddress> ControllerHostList::list_addresses() const {
   std::vector<ControllerAddress> addresses;
   for (const pb::ControllerHost& host : list_.hosts()) {
     const NodeId node_id{host.node_id()};
-    const auto configured =
-        std::ranges::find(configured_hosts_, node_id, &ControllerAddress::node_id);
-    addresses.push_back(configured != configured_hosts_.end()
-                            ? *configured
-                            : ControllerAddress{node_id, host.peer_address()});
+    const auto known = known_addresses_.find(node_id);
+    const std::string& address =
+        known != known_addresses_.end() ? known->second : host.peer_address();
+    // A map also names the hosts that have not registered.
+    if (!address.empty()) {
+      addresses.push_back({node_id, address});
+    }
   }
   return addresses;
 }

@@ -4,6 +4,7 @@ import secrets
 import shutil
 import signal
 import subprocess
+import tomllib
 
 from deployment import EXECUTABLE, GATEWAYS, ROUTERS, DeploymentTest, wait_until
 
@@ -33,6 +34,16 @@ class AddedNodeTest(DeploymentTest):
         running_ids = set(self.config_files)
         self.add_nodes("--sequencers", f"{self.subnet}.5")
         self.assertEqual(self.config_files.keys() - running_ids, {5})
+
+    def test_controllers_come_from_the_running_cluster(self):
+        self.add_nodes("--sequencers", self.new_host)
+        self.start_cluster()
+        self.run_command("wait").check_returncode()
+        self.run_command("replace-controller", 3, 4).check_returncode()
+        self.add_nodes("--gateways", self.new_host)
+        controllers = tomllib.loads(self.config_files[304].read_text())["cluster"]["controllers"]
+        self.assertEqual([controller["id"] for controller in controllers], [1, 2, 4])
+        subprocess.check_output([EXECUTABLE, "node", "--check", "--config", self.config_files[304]])
 
     def install_sign_in_key(self):
         """Returns the PEM text."""

@@ -57,6 +57,19 @@ class CopiedDirectoryTest(DeploymentTest):
         options = "--role", "student", "--subject", "ada", "--arena", self.arena_id
         return self.run_in_directory(directory, "token", *options)["token"]
 
+    def test_copy_starts_after_all_controller_hosts_were_replaced(self) -> None:
+        original, copy = self.directory / "original", self.directory / "copy"
+        process = self.start_local_cluster(original, "--sequencers", "6")
+        for node_id in 1, 2, 3:
+            self.run_in_directory(original, "wait")
+            output = self.run_in_directory(original, "replace-controller", node_id, node_id + 3)
+        self.assertEqual(output, {"controller_node_ids": [4, 5, 6]})
+        stop_process(process)
+        shutil.copytree(original, copy)
+        self.start_local_cluster(original, "--sequencers", "6")
+        self.start_local_cluster(copy, "--sequencers", "6")
+        self.assertEqual(self.run_in_directory(copy, "wait")["problems"], [])
+
     def test_command_reaches_no_other_instance_at_its_address(self) -> None:
         original, copy = self.create_original(), self.directory / "copy"
         port = get_address(original).rpartition(":")[2]

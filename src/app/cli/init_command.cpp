@@ -16,6 +16,7 @@
 #include "base/node_identity.hpp"
 #include "base/text_file.hpp"
 #include "cluster/auth/token.hpp"
+#include "cluster/controller_hosts.hpp"
 #include "runtime/certificate.hpp"
 #include "runtime/runtime.hpp"
 
@@ -391,6 +392,23 @@ Result<FileSet> plan_sign_in_keys(const fs::path& root, std::vector<PlannedNode>
   return files;
 }
 
+/// The files from which the new nodes were copied may predate a replacement.
+void set_committed_controllers(const pb::ClusterSecrets& secrets, std::vector<PlannedNode>& nodes) {
+  if (secrets.controller_hosts().empty()) {
+    return;
+  }
+  std::vector<ControllerConfig> controllers;
+  for (const pb::ControllerHost& host :
+       std::ranges::min_element(secrets.controller_hosts(), is_newer_list)->hosts()) {
+    if (!host.is_leaving()) {
+      controllers.push_back({{host.node_id()}, host.peer_address()});
+    }
+  }
+  for (PlannedNode& node : nodes) {
+    node.config.cluster.controllers = controllers;
+  }
+}
+
 Result<void> create_private_directory(const fs::path& path) {
   if (mkdir(path.c_str(), S_IRWXU) != 0) {
     return make_system_error("create directory", path);
@@ -468,6 +486,7 @@ Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
   for (PlannedNode& node : *nodes) {
     node.config.cluster.id = secrets->cluster_id();
   }
+  set_committed_controllers(*secrets, *nodes);
   const Result<FileSet> sign_in_files = plan_sign_in_keys(root, *nodes, *secrets);
   TICKARENA_RETURN_IF_ERROR(sign_in_files);
   const std::string& token_key = secrets->token_keys();

@@ -1,1 +1,1 @@
-tickarena_add_library(local_cluster tickarena::auth tickarena::migration tickarena::native_client)
+tickarena_add_library(local_cluster tickarena::cluster tickarena::migration tickarena::native_client)

@@ -15,6 +15,7 @@
 #include "base/node_identity.hpp"
 #include "base/text_file.hpp"
 #include "cluster/auth/token_keys.hpp"
+#include "cluster/controller_hosts.hpp"
 #include "runtime/certificate.hpp"
 #include "runtime/process_usage.hpp"
 
@@ -256,7 +257,41 @@ class DirectoryBuilder {
     return write_private_file(path, keys);
   }
 
+  /// Returns the newest list that a sequencer has stored, which is empty before any replacement.
+  [[nodiscard]] pb::ControllerHosts read_committed_hosts() const {
+    pb::ControllerHosts newest_list;
+    for (const LocalNode& node : directory_.nodes | std::views::take(options_.sequencer_count)) {
+      const Result<pb::ControllerHosts> list =
+          read_text_file(fs::path(node.config.data_directory) / kControllerHostsPath, kKeyBytesMax)
+              .and_then(decode_hosts_file);
+      if (list && is_newer_list(*list, newest_list)) {
+        newest_list = *list;
+      }
+    }
+    return newest_list;
+  }
+
+  /// Returns `count` sequencers: first those of `committed_hosts`, whose stored ports may be
+  /// outdated, and then those with the lowest ids.
+  [[nodiscard]] std::vector<ControllerConfig> select_controllers(
+      const pb::ControllerHosts& committed_hosts, size_t count) const {
+    std::vector<ControllerConfig> controllers;
+    for (const LocalNode& node : directory_.nodes | std::views::take(options_.sequencer_count)) {
+      controllers.push_back({node.config.node_id, node.config.peer_address});
+    }
+    std::ranges::sort(controllers, {}, [&](const ControllerConfig& controller) {
+      const auto is_same_host = [&](const pb::ControllerHost& host) {
+        return host.node_id() == controller.node_id.value && !host.is_leaving();
+      };
+      return std::pair(std::ranges::none_of(committed_hosts.hosts(), is_same_host),
+                       controller.node_id);
+    });
+    controllers.resize(std::min(count, controllers.size()));
+    return controllers;
+  }
+
   Result<void> write_configs() {
+    const pb::ControllerHosts committed_hosts = read_committed_hosts();
     const auto cluster_id =
         load_or_create_file(root_ / "cluster_id", "local-" + generate_token_key().substr(0, 8));
     TICKARENA_RETURN_IF_ERROR(cluster_id);
@@ -270,11 +305,8 @@ class DirectoryBuilder {
         options_.customize_config(node.config);
       }
       // The controller must survive as many failures as the arenas.
-      for (const LocalNode& host :
-           directory_.nodes | std::views::take(std::min(node.config.cluster.replication_factor,
-                                                        options_.sequencer_count))) {
-        node.config.cluster.controllers.push_back({host.config.node_id, host.config.peer_address});
-      }
+      node.config.cluster.controllers =
+          select_controllers(committed_hosts, node.config.cluster.replication_factor);
       TICKARENA_RETURN_IF_ERROR(validate_node_config(node.config));
       TICKARENA_RETURN_IF_ERROR(make_directory(node.config.data_directory));
       TICKARENA_RETURN_IF_ERROR(

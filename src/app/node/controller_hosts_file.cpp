@@ -2,33 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/hash.hpp"
 #include "log/storage/whole_file.hpp"
 
 namespace tickarena {
 namespace {
 
-// Layout of the file: checksum of the rest (8 bytes), ControllerHosts.
-constexpr const char* kHostsPath = "controller_hosts";
-
-Result<pb::ControllerHosts> read_list(FileSystem& file_system) {
-  const Result<Bytes> content = read_file(file_system, kHostsPath);
-  TICKARENA_RETURN_IF_ERROR(content);
-  ByteReader reader(*content);
-  pb::ControllerHosts list;
-  if (const auto checksum = reader.read<uint64_t>();
-      checksum != hash_bytes(reader.get_remaining()) ||
-      !list.ParseFromString(Bytes(reader.get_remaining()))) {
-    return make_error(ErrorCode::kCorruptData, "the file is damaged");
-  }
-  return list;
-}
-
 Result<void> write_list(FileSystem& file_system, const pb::ControllerHosts& list) {
-  const Bytes body = list.SerializeAsString();
-  Bytes checksum;
-  ByteWriter(checksum).write(hash_bytes(body));
-  TICKARENA_RETURN_IF_ERROR(replace_file(file_system, kHostsPath, checksum + body));
+  TICKARENA_RETURN_IF_ERROR(
+      replace_file(file_system, kControllerHostsPath, encode_hosts_file(list)));
   return file_system.sync_directory("");
 }
 
@@ -36,11 +17,14 @@ Result<void> write_list(FileSystem& file_system, const pb::ControllerHosts& list
 
 ControllerHostsFile::ControllerHostsFile(Environment& environment, ClusterClient& cluster)
     : environment_(environment), cluster_(cluster) {
-  if (const Result<pb::ControllerHosts> list = read_list(environment.get_file_system())) {
+  if (const Result<pb::ControllerHosts> list =
+          read_file(environment.get_file_system(), kControllerHostsPath)
+              .and_then(decode_hosts_file)) {
     cluster.adopt_controller_hosts(*list);
     stored_list_ = cluster.get_controller_hosts().get_list();
   } else if (list.error().code != ErrorCode::kNotFound) {
-    spdlog::warn("cannot read {}: {}; peers supply what it held", kHostsPath, list.error().message);
+    spdlog::warn("cannot read {}: {}; peers supply what it held", kControllerHostsPath,
+                 list.error().message);
   }
   cluster.add_observer(*this);
 }
@@ -67,7 +51,7 @@ void ControllerHostsFile::write_if_outdated() {
           stored_list_ = list;
           write_if_outdated();
         } else {
-          spdlog::error("cannot write {}: {}", kHostsPath, result->error().message);
+          spdlog::error("cannot write {}: {}", kControllerHostsPath, result->error().message);
         }
       });
 }

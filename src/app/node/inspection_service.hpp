@@ -72,6 +72,9 @@ class InspectionService final : private PeerHandler {
     for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
       secrets.add_registered_node_ids(node.description().node_id());
     }
+    if (const ControllerHostList& hosts = cluster_.get_controller_hosts(); hosts.is_committed()) {
+      *secrets.add_controller_hosts() = hosts.get_list();
+    }
     constexpr size_t kCertificateBytesMax = size_t{64} << 10;
     if (const auto text =
             read_text_file(config_.client.tls_certificate_file, kCertificateBytesMax)) {

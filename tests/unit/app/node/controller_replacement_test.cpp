@@ -94,6 +94,30 @@ class ControllerReplacement : public testing::TestWithParam<bool> {
     }
   }
 
+  void configure_hosts(uint32_t node_id, const Ids& host_ids) {
+    std::vector<ControllerConfig>& controllers = get_node(node_id).config.cluster.controllers;
+    controllers.clear();
+    for (const uint32_t host_id : host_ids) {
+      controllers.push_back({{host_id}, get_node(host_id).config.peer_address});
+    }
+  }
+
+  void restart_node(uint32_t node_id) {
+    get_node(node_id).machine->kill_process();
+    test_.cluster.start_node(get_node(node_id));
+  }
+
+  void change_port(uint32_t node_id) {
+    get_node(node_id).config.peer_address = get_node(node_id).machine->get_host() + ":7999";
+  }
+
+  void expect_no_relayed_links() {
+    wait_for_redundancy();
+    for (const pb::NodeEntry& node : get_gateway_view().get_map().nodes()) {
+      EXPECT_THAT(node.load().relayed_node_ids(), testing::IsEmpty());
+    }
+  }
+
   void replace_disk(uint32_t node_id, const DiskImage& image = {}) {
     get_node(node_id).machine->cut_power();
     get_node(node_id).machine->get_disk().restore_image(image);
@@ -236,13 +260,8 @@ TEST_P(ControllerReplacement, ForcedRecoveryCountsOnlyThePresentHosts) {
 
 TEST_P(ControllerReplacement, ConfigurationStillAddsTwoHosts) {
   replace_dead_host(3, 4, {1, 2, 4});
-  SimulatedNode& leader = get_node(1);
-  leader.config.cluster.controllers.clear();
-  for (const uint32_t node_id : {1, 2, 4, 5, 6}) {
-    leader.config.cluster.controllers.push_back({{node_id}, get_node(node_id).config.peer_address});
-  }
-  leader.machine->kill_process();
-  test_.cluster.start_node(leader);
+  configure_hosts(1, {1, 2, 4, 5, 6});
+  restart_node(1);
   wait_for_hosts({1, 2, 4, 5, 6});
 }
 
@@ -256,6 +275,95 @@ TEST_P(ControllerReplacement, NewClusterOnTheConfiguredHostsIsFollowed) {
   }
   wait_for_hosts({1, 2, 3});
   wait_for_redundancy();
+}
+
+TEST_P(ControllerReplacement, NewClusterOnTheReplacementsIsFollowed) {
+  replace_dead_host(1, 4, {2, 3, 4});
+  replace_dead_host(2, 5, {3, 4, 5});
+  replace_dead_host(3, 6, {4, 5, 6});
+  for (const uint32_t node_id : {4, 5, 6}) {
+    replace_disk(node_id);
+    configure_hosts(node_id, {4, 5, 6});
+  }
+  for (const uint32_t node_id : {4, 5, 6}) {
+    test_.cluster.start_node(get_node(node_id));
+  }
+  wait_for_hosts({4, 5, 6});
+  wait_for_redundancy();
+}
+
+TEST_P(ControllerReplacement, ConfiguredHostReturnsAtAnotherAddress) {
+  replace_dead_host(3, 4, {1, 2, 4});
+  replace_disk(3);
+  change_port(3);
+  configure_hosts(3, {1, 2, 4});
+  test_.cluster.start_node(get_node(3));
+  wait_for_redundancy();
+  ASSERT_TRUE(request_replacement(4, 3));
+  wait_for_hosts({1, 2, 3});
+  restart_node(3);
+  expect_no_relayed_links();
+}
+
+TEST_P(ControllerReplacement, ReplacementsChangeTheirAddresses) {
+  replace_dead_host(1, 4, {2, 3, 4});
+  replace_dead_host(2, 5, {3, 4, 5});
+  for (const uint32_t node_id : {4, 5}) {
+    change_port(node_id);
+    restart_node(node_id);
+    expect_no_relayed_links();
+  }
+  // Nodes 4 and 5 have only the stored list to find each other.
+  get_node(3).machine->cut_power();
+  restart_node(4);
+  restart_node(5);
+  test_.run_until([&] { return test_.cluster.find_leader(kControllerPartitionId) != nullptr; });
+}
+
+TEST_P(ControllerReplacement, OnlyARepetitionSucceedsWithoutAChange) {
+  replace_dead_host(3, 4, {1, 2, 4});
+  EXPECT_TRUE(request_replacement(3, 4));
+  for (const auto& [old_id, new_id] : {std::pair(77U, 1U), {5, 2}, {77, 4}, {3, 1}}) {
+    const Result<void> result = request_replacement(old_id, new_id);
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::kConflict) << old_id << ' ' << new_id;
+  }
+}
+
+TEST_P(ControllerReplacement, DeadHostIsReplacedBeforeARunningOne) {
+  get_node(3).machine->cut_power();
+  const Result<void> result = request_replacement(1, 4);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("node_id=3 is down"));
+  ASSERT_TRUE(request_replacement(3, 5));
+  wait_for_hosts({1, 2, 5});
+}
+
+TEST_P(ControllerReplacement, HostThatDiesDuringAnotherReplacementIsReplaced) {
+  wait_for_redundancy();
+  test_.set_blocked({&get_node(3)}, {&get_node(1), &get_node(2)});
+  get_node(3).machine->set_paused(true);
+  // The map still shows node 3 as alive.
+  std::optional<Result<void>> result;
+  test_.simulation.run_for(1s);
+  get_gateway_view().send_controller_replacement(
+      {2}, {4}, [&](const Result<void>& response) { result = response; });
+  test_.run_until([&] { return result.has_value(); });
+  ASSERT_TRUE(*result) << result->error().message;
+  get_node(3).machine->cut_power();
+  ASSERT_TRUE(request_replacement(3, 5));
+  wait_for_hosts({1, 4, 5});
+}
+
+TEST_P(ControllerReplacement, DeadAddedHostIsReplaced) {
+  replace_dead_host(3, 4, {1, 2, 4});
+  test_.cluster.start_node(get_node(3));
+  wait_for_redundancy();
+  get_node(6).machine->cut_power();
+  configure_hosts(1, {1, 2, 4, 5, 6});
+  restart_node(1);
+  test_.run_until([&] { return get_gateway_view().get_controllers().size() == 5; });
+  ASSERT_TRUE(request_replacement(6, 3));
+  wait_for_hosts({1, 2, 3, 4, 5});
 }
 
 INSTANTIATE_TEST_SUITE_P(Maps, ControllerReplacement, testing::Bool());
