@@ -800,7 +800,7 @@ ClusterVersion PeerNetwork::get_version(NodeId node_id) const {
 
 void PeerNetwork::mark_link_active(NodeId node_id) {
   if (Link* link = implementation_->find_open_link(node_id)) {
-    link->idle_check_count = 0;
+    link->idle_check_count = link->quiet_check_count = 0;
   }
 }
 

@@ -88,8 +88,8 @@ class PeerNetwork {
   /// messages are probed half as often, those without data may be silent for 6 s, and the node can
   /// become idle.
   void set_sparse(bool is_sparse);
-  /// Makes the link to `node_id` count as if it had carried data, so that its silence is noticed
-  /// as early as in a dense network.
+  /// Makes the link to `node_id` count as if it had carried data, so that it is probed as often,
+  /// and its silence is noticed as early, as if it were in use.
   void mark_link_active(NodeId node_id);
   /// Returns true if the network is sparse, and no link has carried data for 5 s.
   [[nodiscard]] bool is_idle() const;

@@ -17,7 +17,7 @@ constexpr Duration kMapTimeout = 1s;
 
 }  // namespace
 
-RevocationObserver::RevocationObserver(Environment& environment, const PeerNetwork& network,
+RevocationObserver::RevocationObserver(Environment& environment, PeerNetwork& network,
                                        ClusterClient& cluster, TokenAuthority authority)
     : environment_(environment),
       network_(network),
@@ -29,9 +29,12 @@ RevocationObserver::RevocationObserver(Environment& environment, const PeerNetwo
 }
 
 void RevocationObserver::on_map_changed() {
+  merge_map();
+  if (detect_isolation(environment_.get_time())) {
+    return;
+  }
   has_received_map_ = true;
   last_contact_time_ = environment_.get_time();
-  merge_map();
   publish_revocations();
 }
 
@@ -128,9 +131,27 @@ void RevocationObserver::add_load(pb::NodeReport& report) {
   }
 }
 
+bool RevocationObserver::detect_isolation(Instant now) {
+  if (is_isolated_ || !has_received_map_ || now - last_contact_time_ < kIsolationTimeout) {
+    return false;
+  }
+  is_isolated_ = true;
+  last_outage_time_ = now;
+  const std::set<NodeId> sequencer_ids = cluster_.get_sequencer_ids();
+  const std::string cause = fmt::format("the node has reached none of the sequencers [{}] for {} s",
+                                        fmt::join(sequencer_ids, ", "), kIsolationTimeout.count());
+  spdlog::warn("{}; it accepts no token until it reaches one", cause);
+  authority_.require_revocations(cause);
+  // After a pause these links still count as responsive, and hold outdated maps.
+  for (const NodeId node_id : sequencer_ids) {
+    network_.reset_link(node_id);
+  }
+  return true;
+}
+
 Instant RevocationObserver::poll() {
   const Instant now = environment_.get_time();
-  if (now < next_check_time_) {
+  if (now < next_check_time_ || detect_isolation(now)) {
     return next_check_time_;
   }
   const std::set<NodeId> sequencer_ids = cluster_.get_sequencer_ids();
@@ -139,13 +160,6 @@ Instant RevocationObserver::poll() {
   (has_contact ? last_contact_time_ : last_outage_time_) = now;
   if (is_isolated_ && now - last_outage_time_ >= kMapTimeout) {
     publish_revocations();
-  } else if (!is_isolated_ && has_received_map_ && now - last_contact_time_ >= kIsolationTimeout) {
-    is_isolated_ = true;
-    const std::string cause =
-        fmt::format("the node has reached none of the sequencers [{}] for {} s",
-                    fmt::join(sequencer_ids, ", "), kIsolationTimeout.count());
-    spdlog::warn("{}; it accepts no token until it reaches one", cause);
-    authority_.require_revocations(cause);
   }
   return next_check_time_ = now + kContactCheckInterval;
 }

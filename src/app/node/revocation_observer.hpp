@@ -20,7 +20,7 @@ class RevocationObserver final : private ClusterObserver, private Poller {
  public:
   static constexpr std::chrono::seconds kIsolationTimeout{60};
 
-  RevocationObserver(Environment& environment, const PeerNetwork& network, ClusterClient& cluster,
+  RevocationObserver(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
                      TokenAuthority authority);
 
   [[nodiscard]] TokenAuthority& get_authority() { return authority_; }
@@ -35,9 +35,12 @@ class RevocationObserver final : private ClusterObserver, private Poller {
   void merge_access_state(const SubjectRevocations& revocations, const pb::KeyRegistry& keys);
   void merge_map();
   void publish_revocations();
+  /// Returns true if kIsolationTimeout has just ended. Call it before any contact is recorded, so
+  /// that a pause of the process counts too.
+  bool detect_isolation(Instant now);
 
   Environment& environment_;
-  const PeerNetwork& network_;
+  PeerNetwork& network_;
   const ClusterClient& cluster_;
   TokenAuthority authority_;
   /// Unix seconds by subject.

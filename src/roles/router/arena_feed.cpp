@@ -311,9 +311,12 @@ void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
 }
 
 bool ArenaFeed::awaits_revocations(Instant now) const {
+  if (are_revocations_current_) {
+    // A silent link stays open for 2 s. The reply to its probe follows all earlier revocations.
+    return leader_id_ && !context_.network.is_responsive(*leader_id_);
+  }
   // A router that was cut off notices the loss of the leader later than the end of the frames.
-  return !are_revocations_current_ &&
-         now > std::min(revocations_outdated_at_, closed_at_) + kLeaderlessTimeMax;
+  return now > std::min(revocations_outdated_at_, closed_at_) + kLeaderlessTimeMax;
 }
 
 void ArenaFeed::release_frames(Instant now) {
@@ -337,7 +340,8 @@ void ArenaFeed::advance(Instant now) {
   }
   if (!awaits_revocations(now)) {
     release_frames(now);
-  } else if (verifier_.has_matched_frames() && !logged_replicas_.empty()) {
+  } else if (!are_revocations_current_ && verifier_.has_matched_frames() &&
+             !logged_replicas_.empty()) {
     logged_replicas_.clear();
     select_sources();
   }

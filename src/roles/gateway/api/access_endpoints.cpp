@@ -140,15 +140,20 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   link.set_participant_limit(participant_limit);
   link.set_parent_link_id(creator.link_id);
   link.set_nonce(environment_.generate_random());
-  submit_access_change(
-      call, std::move(change),
-      [this, claims = std::move(claims), notice](const pb::AccessChangeResult& result) mutable {
-        claims.link_id = result.link().link_id();
-        claims.link_nonce = result.link().nonce();
-        return authority_.sign_token(claims).map([&](const std::string& token) {
-          return api::make_token_response(token, claims, cluster_.get_description(), notice);
-        });
-      });
+  submit_access_change(call, std::move(change),
+                       [this, claims = std::move(claims), credential = make_credential(creator),
+                        notice](const pb::AccessChangeResult& result) mutable {
+                         claims.link_id = result.link().link_id();
+                         claims.link_nonce = result.link().nonce();
+                         // If the creator's key was deleted meanwhile, its successor must not sign
+                         // the link.
+                         return authority_.check_credential(credential)
+                             .and_then([&] { return authority_.sign_token(claims); })
+                             .map([&](const std::string& token) {
+                               return api::make_token_response(token, claims,
+                                                               cluster_.get_description(), notice);
+                             });
+                       });
   return {};
 }
 

@@ -151,6 +151,46 @@ TEST_P(RevocationPaths, IdleGatewaysThatAreCutFromTheControllerLearnOfIt) {
   }
 }
 
+TEST_P(RevocationPaths, LinkThatIsBeingStoredIsNotSigned) {
+  const PartitionId partition_id = get_partition_id(test_.arena_ids[0]);
+  const Bytes body = fmt::format(R"({{"role": "teacher", "arena_id": {}}})", test_.arena_ids[0]);
+  dst::SimulatedNode* gateway = gateways_[1];
+  // The controller's leader confirms the request at once, and the arena's leader answers late.
+  Nodes members;
+  for (const uint32_t node_id :
+       gateway->node->get_cluster().find_partition(partition_id)->desired_node_ids()) {
+    members.push_back(sequencers_.at(node_id - 1));
+  }
+  ASSERT_THAT(members, testing::Not(testing::Contains(testing::AnyOfArray(hosts_))));
+  for (dst::SimulatedNode* member : members) {
+    member->machine->set_paused(true);
+  }
+  const auto response =
+      test_.start_request(*gateway, sign_token(Role::kAdmin), {"POST", "/v1/tokens", {}, body});
+  test_.simulation.run_for(200ms);
+  revoke_tokens();
+  ASSERT_FALSE(response->has_value());
+  for (dst::SimulatedNode* member : members) {
+    member->machine->set_paused(false);
+  }
+  test_.run_until([&] { return response->has_value(); });
+  EXPECT_EQ(response->value().status, 401) << response->value().body;
+}
+
+TEST_P(RevocationPaths, PauseCountsAsTimeWithoutASequencer) {
+  dst::SimulatedNode* gateway = gateways_[1];
+  gateway->machine->set_paused(true);
+  test_.simulation.run_for(61s);
+  set_cut({gateway}, sequencers_, true);
+  gateway->machine->set_paused(false);
+  test_.simulation.run_for(100ms);
+  const HttpRequest request{"GET", "/v1/revocations"};
+  EXPECT_EQ(test_.send_request(*gateway, sign_token(Role::kAdmin), request).status, 503);
+  set_cut({gateway}, sequencers_, false);
+  test_.simulation.run_for(3s);
+  EXPECT_EQ(test_.send_request(*gateway, sign_token(Role::kAdmin), request).status, 200);
+}
+
 TEST_P(RevocationPaths, ImportInProgressEnds) {
   const std::string path = fmt::format("/v1/arenas/{}/experiments", test_.arena_ids[0]);
   ASSERT_EQ(send_admin_request({"POST", path, {}, R"({"name": "run"})"}).status, 201);
@@ -232,6 +272,16 @@ TEST_P(RevokedStudent, GetsNothingFromARouterThatWasPaused) {
 TEST_P(RevokedStudent, GetsNoFramesFromARouterWithoutItsLeader) {
   set_cut({router_}, sequencers_, true);
   expect_no_service_after_outage(4500ms, [&] { set_cut({router_}, sequencers_, false); });
+}
+
+TEST_P(RevokedStudent, GetsFramesForAtMostASecondAfterACut) {
+  set_cut({router_}, sequencers_, true);
+  const Instant cut_time = test_.simulation.get_time();
+  const Tick cut_tick = student_.updates.back().header.tick;
+  test_.simulation.run_for(5s);
+  EXPECT_LE(student_.updates.back().header.tick.value, cut_tick.value + kTicksPerSecond);
+  set_cut({router_}, sequencers_, false);
+  test_.run_until([&] { return student_.update_times.back() > cut_time + 5s; });
 }
 
 std::string name_parameters(const testing::TestParamInfo<std::tuple<bool, bool>>& info) {
