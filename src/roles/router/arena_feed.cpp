@@ -414,9 +414,10 @@ void ArenaFeed::finish_view_job(ViewJob& job) {
 }
 
 /// Returns nothing if this router takes frames from the replicas. A router only ever uses routers
-/// with lower keys. Maps with differing neighborhoods can form a cycle, which the bypass ends.
+/// with lower keys. Maps with differing neighborhoods can form a cycle. The bypass ends it if no
+/// frames enter it, and a router without viewers leaves it, so that it keeps no arena awake.
 std::vector<CountedReplica> ArenaFeed::find_first_tier() const {
-  if (has_had_student_ || direct_until_ != kNever || logged_replicas_.empty()) {
+  if (has_had_student_ || loops_.empty() || direct_until_ != kNever || logged_replicas_.empty()) {
     return {};
   }
   const auto get_key = [this](NodeId router_id) {
@@ -441,6 +442,8 @@ std::vector<CountedReplica> ArenaFeed::find_first_tier() const {
 void ArenaFeed::check_relayed_stream(Instant now) {
   if (now >= direct_until_) {
     direct_until_ = kNever;
+    select_sources();
+  } else if (relayed_since_ != kNever && loops_.empty() && relay_.has_subscribers()) {
     select_sources();
   } else if (relayed_since_ < now - kRelayedAgeMax &&
              (ring_.is_empty() || ring_.get_newest_frame().is_older_than(kRelayedAgeMax, now))) {

@@ -93,6 +93,36 @@ TEST_F(SecondTier, FirstTierThatStopsDeliveringIsBypassedAndLaterUsedAgain) {
   expect_undisturbed(viewer);
 }
 
+TEST_F(SecondTier, RoutersThatSubscribedToEachOtherStopAfterTheirLastViewers) {
+  std::vector<RecordingViewer*> viewers;
+  viewers.reserve(router_ids_.size());
+  for (const NodeId router_id : router_ids_) {
+    viewers.push_back(&join_viewer({.router_id = router_id}));
+  }
+  // Further partitions give the arena a neighborhood, which changes the routers' order.
+  while (map_.partitions_size() < 12) {
+    const uint32_t partition_id = map_.partitions_size() + 1;
+    map_.add_partitions()->set_partition_id(partition_id);
+  }
+  publish_map();
+  simulation_.run_for(1s);
+  const Neighborhoods neighborhoods(map_, pb::NODE_ROLE_ROUTER);
+  const auto displaced = std::ranges::find_if(
+      router_ids_, [&](NodeId router_id) { return !neighborhoods.has_node(kArenaId, router_id); });
+  ASSERT_LT(displaced - router_ids_.begin(), kFirstTierRouterCount);
+  // Only that router selects its sources again.
+  sequencers_[kLeaderId]->links.network.reset_link(*displaced);
+  machines_[kLeaderId]->request_poll();
+  simulation_.run_for(1s);
+  for (RecordingViewer* viewer : viewers) {
+    EXPECT_TRUE(viewer->is_live());
+    viewer->close();
+  }
+  simulation_.run_for(7s);
+  EXPECT_THAT(get_direct_ranks(), IsEmpty());
+  EXPECT_THAT(sequencers_[kLeaderId]->watcher_ids, IsEmpty());
+}
+
 TEST_F(SecondTier, RelaysOnlyTheFramesOfTheCurrentLogGeneration) {
   RecordingViewer& viewer = join_viewer({.router_id = router_ids_[5]});
   start_generation(viewer);
