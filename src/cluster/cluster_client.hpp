@@ -77,7 +77,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   void adopt_controller_hosts(const pb::ControllerHosts& list);
   /// Returns the controller hosts and the sequencers in the map.
   [[nodiscard]] std::set<NodeId> get_sequencer_ids() const;
-  /// Says that the controller has no leader, and which of its hosts this node does not reach.
+  /// Says that this node has no leader of the controller, which hosts it does not reach, and why.
   [[nodiscard]] std::string describe_controller_outage() const;
   /// Of the nodes of `role` in the map.
   [[nodiscard]] const Neighborhoods& get_neighborhoods(pb::NodeRole role) const {

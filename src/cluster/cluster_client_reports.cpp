@@ -100,15 +100,25 @@ std::string ClusterClient::describe_controller_outage() const {
   if (missing_ids.empty()) {
     return "the controller has no leader; see `tickarena log status`";
   }
+  std::string description = fmt::format(
+      "the node reaches no leader of the controller, and sequencers [{}] are unreachable",
+      fmt::join(missing_ids, ", "));
+  for (const NodeId node_id : missing_ids) {
+    if (const std::string refusal = network_.get_refusal(node_id); !refusal.empty()) {
+      return fmt::format("{}; node_id={} runs, but has no link: {}", description, node_id, refusal);
+    }
+  }
+  if (2 * missing_ids.size() >= get_controllers().size()) {
+    // They may all be running, and then a forced recovery loses what they commit.
+    return description +
+           "; start them, or check the network to them; `tickarena log status` on each shows "
+           "whether it runs";
+  }
   // Only a sequencer knows which members vote and have a log, and so whether declare-lost suffices.
-  return fmt::format(
-      "the controller has no leader, and sequencers [{}] are unreachable; start them, or see "
-      "{}`tickarena log force-recovery`",
-      fmt::join(missing_ids, ", "),
-      2 * missing_ids.size() < get_controllers().size()
-          ? "`tickarena log declare-lost` or, if `tickarena log status` says that no majority of "
-            "voters has a log, "
-          : "");
+  return description +
+         "; start them, or see `tickarena log declare-lost` or, if `tickarena log status` says "
+         "that "
+         "no majority of voters has a log, `tickarena log force-recovery`";
 }
 
 std::string ClusterClient::find_problem() const {

@@ -120,6 +120,8 @@ struct Dialer {
   Duration retry_delay = kRetryDelayMin;
   /// kNever unless the last attempt failed.
   Instant next_warning_time = kNever;
+  /// See PeerNetwork::get_refusal().
+  std::string refusal;
 };
 
 /// Returns false for the channels that have periodic messages even on an unused link.
@@ -265,6 +267,10 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   [[nodiscard]] const std::map<NodeId, Link*>& get_open_links() const { return open_links_; }
   [[nodiscard]] SegmentCounts get_segment_counts(const Link& link) const {
     return environment_.get_segment_counts(link.stream_id);
+  }
+  [[nodiscard]] std::string get_refusal(NodeId node_id) const {
+    const auto dialer = dialers_.find(node_id);
+    return dialer == dialers_.end() ? "" : dialer->second.refusal;
   }
   PeerRelay& get_relay() { return relay_; }
   [[nodiscard]] const peer_wire::Hello& get_identity() const { return identity_; }
@@ -488,6 +494,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       return;
     }
     Dialer& dialer = dialers_.at(link.node_id);
+    dialer.refusal.clear();
     const Instant now = environment_.get_time();
     const Instant dial_time = now - link.silent_check_count * kLinkCheckInterval;
     if (dialer.next_warning_time == kNever) {
@@ -584,7 +591,11 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   Result<void> receive_frame(Link& link, const peer_wire::Frame& frame) {
     const bool is_open = link.state == Link::State::kOpen;
     if (link.state == Link::State::kAwaitingHello) {
-      return receive_hello(link, frame.payload);
+      Result<void> accepted = receive_hello(link, frame.payload);
+      if (link.is_dialed) {
+        dialers_.at(link.node_id).refusal = accepted ? "" : accepted.error().message;
+      }
+      return accepted;
     }
     if (frame.type == FrameType::kProbe) {
       link.is_unused_by_peer = (frame.channel & peer_wire::kUnusedLinkFlag) != 0;
@@ -802,6 +813,10 @@ void PeerNetwork::mark_link_active(NodeId node_id) {
   if (Link* link = implementation_->find_open_link(node_id)) {
     link->idle_check_count = link->quiet_check_count = 0;
   }
+}
+
+std::string PeerNetwork::get_refusal(NodeId node_id) const {
+  return implementation_->get_refusal(node_id);
 }
 
 void PeerNetwork::set_sparse(bool is_sparse) {

@@ -123,6 +123,9 @@ class PeerNetwork {
   [[nodiscard]] bool is_relayed(NodeId node_id) const;
   /// Returns true if `node_id` is connected, unless a probe has been unanswered for 0.5 s.
   [[nodiscard]] bool is_responsive(NodeId node_id) const;
+  /// Returns why the last hello of the dialed node `node_id` was refused. Empty if it was accepted,
+  /// or if the last dial did not connect.
+  [[nodiscard]] std::string get_refusal(NodeId node_id) const;
   /// Returns the connected nodes other than the local one, in ascending order.
   [[nodiscard]] std::vector<NodeId> get_connected_nodes() const;
   /// Returns the version of the link to `node_id`, or 0 without one.

@@ -32,6 +32,8 @@ struct TlsOptions {
   /// The certificate chain and private key that listeners present.
   std::string certificate_file;
   std::string private_key_file;
+  /// Loading fails unless that certificate is valid for each of these DNS names.
+  std::vector<std::string> required_names;
   /// The certificates that connect() trusts; the system's if empty. The host is always verified.
   std::string trusted_certificate_file;
   MutualTlsOptions mutual;

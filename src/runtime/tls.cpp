@@ -125,6 +125,14 @@ Result<Context> load_server_context(const TlsOptions& options) {
   Context context = make_context(TLS_server_method());
   TICKARENA_RETURN_IF_ERROR(
       load_certificate(context.get(), options.certificate_file, options.private_key_file));
+  for (const std::string& name : options.required_names) {
+    if (X509_check_host(SSL_CTX_get0_certificate(context.get()), name.data(), name.size(), 0,
+                        nullptr) != 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "certificate_file={} is not valid for name={}, under which clients connect",
+                        options.certificate_file, name);
+    }
+  }
   return context;
 }
 

@@ -134,6 +134,24 @@ class DomainTest(DeploymentTest):
         connection = self.wait_for_name(f"router-204.{DOMAIN}", host)
         self.assertIn(b"a router serves only", self.fetch_body(connection))
 
+    @run_in_namespaces
+    def test_certificate_without_the_name_of_the_links_is_refused(self):
+        self.generate_domain()
+        self.start_node(301)
+        self.wait_for_name(DOMAIN, self.hosts[0])
+        config_file = self.config_files[301]
+        valid_certificate = self.directory / "valid.crt"
+        valid_certificate.write_bytes(self.node_certificate.read_bytes())
+        command = ["openssl", "req", "-x509", "-key", config_file.with_name("tls.key")]
+        command += ["-subj", "/CN=wildcard", "-addext", f"subjectAltName=DNS:*.{DOMAIN}"]
+        subprocess.run([*command, "-out", self.node_certificate], check=True)
+        self.node_certificate = valid_certificate
+        check = self.run_command("node", "--check")
+        self.assertIn(f"is not valid for name={DOMAIN},", check.stderr)
+        self.signal_nodes([301], signal.SIGHUP)
+        wait_until("a refusal", lambda: "keeping the previous certificates" in self.read_log(301))
+        self.assertIn(b"openapi", self.fetch_body(self.connect_to_name(DOMAIN, self.hosts[0])))
+
     def test_invalid_domain_is_refused(self):
         for domain in ["10.0.0.1", "https://arena.test", "*.arena.test", "arena.test:0x"]:
             command = [EXECUTABLE, "init", "--output-directory", self.output_directory]

@@ -156,6 +156,10 @@ RuntimeOptions make_runtime_options(const NodeConfig& config) {
   options.shared_port = {.address = config.client.shared_address,
                          .server_names = get_server_names(config),
                          .fallback_address = config.client.fallback_address};
+  // Elsewhere a proxy may answer for the names of the node's URLs.
+  if (!config.client.shared_address.empty()) {
+    options.tls.required_names = options.shared_port.server_names;
+  }
   if (config.role == NodeRole::kSimulator) {
     options.starts_compute_threads = true;
     options.initialize_background_thread = use_private_heap_arena;

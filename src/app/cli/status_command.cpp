@@ -79,6 +79,20 @@ Result<Json> fetch_cluster(ApiClient& client, const ConnectionOptions& connectio
   return cluster;
 }
 
+/// Waits out a change of a partition's leader, as requests do.
+Result<Bytes> fetch_readiness(ApiClient& client) {
+  constexpr int kAttemptCountMax = 15;
+  constexpr auto kRetryDelay = std::chrono::milliseconds(100);
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<Bytes> readiness = client.send_request("GET", "/readyz");
+    if (readiness || readiness.error().code != ErrorCode::kNoQuorum ||
+        attempt_count == kAttemptCountMax) {
+      return readiness;
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
 /// Returns an empty string if the partition has a leader and all its members are healthy.
 std::string describe_partition_problem(const Json& partition) {
   const Json& members = partition.at("member_node_ids");
@@ -235,8 +249,8 @@ void add_router_view(const Json& nodes, uint64_t arena_id, Json& status, Problem
 
 Result<void> show_cluster_status(ApiClient& client, const ConnectionOptions& connection,
                                  bool prints_json) {
+  auto readiness = fetch_readiness(client);
   auto cluster = fetch_cluster(client, connection);
-  auto readiness = client.send_request("GET", "/readyz");
   if (!cluster && cluster.error().code == ErrorCode::kUnavailable && !readiness) {
     // A gateway without a current map accepts no token, but /readyz needs none and names the cause.
     return make_error(readiness.error().code, "{}; {}", cluster.error().message,

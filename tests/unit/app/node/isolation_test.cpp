@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -60,6 +61,19 @@ TEST_F(Isolation, ControllerOutageSuspendsNothingAndOneSequencerEndsASuspension)
   test_.cluster.start_node(*sequencers_[2]);
   test_.simulation.run_for(5s);
   EXPECT_EQ(count_accepting_nodes(), 4);
+}
+
+TEST_F(Isolation, GatewayThatIsCutFromRunningSequencersAdvisesNoForcedRecovery) {
+  dst::SimulatedNode* gateway = test_.cluster.select_nodes(NodeRole::kGateway).front();
+  test_.set_blocked(sequencers_, {gateway});
+  test_.simulation.run_for(5s);
+  const std::string problems =
+      test_
+          .send_request(*gateway, test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin"),
+                        {"GET", "/v1/cluster/redundancy"})
+          .body;
+  EXPECT_THAT(problems, testing::HasSubstr("sequencers [1, 2, 3] are unreachable"));
+  EXPECT_THAT(problems, testing::Not(testing::HasSubstr("force-recovery")));
 }
 
 }  // namespace

@@ -164,6 +164,9 @@ TEST_F(RollingUpgrade, NodesThatRollBackDuringTheFinalizationAreRefused) {
     EXPECT_FALSE(get_gateway_view().find_node(node->config.node_id)->is_alive());
     EXPECT_FALSE(node->node->get_cluster().check_readiness());
   }
+  const std::string gateway_problem = nodes.back()->find_readiness_problem().value_or("");
+  EXPECT_THAT(gateway_problem, HasSubstr("install the newer release"));
+  EXPECT_THAT(gateway_problem, testing::Not(HasSubstr("force-recovery")));
   EXPECT_LE(test_.measure_gap_ms(1s), 100);
   for (dst::SimulatedNode* node : nodes) {
     start_release(*node, /*is_newer=*/true);
