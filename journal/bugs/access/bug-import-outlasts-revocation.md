@@ -8,4 +8,4 @@
 
 **Fix.** The job checks its credential before every step. A streamed download does so before every part.
 
-**Test.** `RevocationPaths.ImportInProgressEnds`.
+**Test.** `RevocationPaths.ImportInProgressEnds` and `SlowImport.EndsWhenItsOwnerIsRevoked`.

@@ -29,7 +29,7 @@ class SlowImport : public testing::Test {
 
   /// The first step of the job takes `pause`.
   void run_job(ImportJob::Request request, Duration pause) {
-    request.check_credential = [] { return Result<void>(); };
+    request.check_credential = [this] { return credential_state; };
     std::make_shared<ImportJob>(environment, requester, std::move(request))->start();
     machine.set_paused(true);
     simulation.run_for(pause);
@@ -46,6 +46,7 @@ class SlowImport : public testing::Test {
                                      std::vector<ControllerAddress>{{NodeId{1}, "gateway:1"}});
   ArenaRequester& requester = machine.emplace<ArenaRequester>(environment, network, cluster);
   pb::ExperimentHeader header;
+  Result<void> credential_state;
 };
 
 TEST_F(SlowImport, ReportsProgressAndReadsOnWhileItsReplayThrottlesTheUpload) {
@@ -104,6 +105,19 @@ TEST_F(SlowImport, KeepsReadingUntilItsTimeout) {
   }
   // Each read adds 1 MiB to the buffer.
   EXPECT_LE(read_count, 250);
+}
+
+TEST_F(SlowImport, EndsWhenItsOwnerIsRevoked) {
+  std::optional<ErrorCode> code;
+  ResultCallback<Bytes> on_part;
+  run_job({.read_file = [&](const auto& callback) { on_part = callback; },
+           .on_progress = [](double) {},
+           .on_finished = [&](const auto& arena, const auto&) { code = arena.error().code; }},
+          0s);
+  credential_state = make_error(ErrorCode::kTokenRevoked, "the subject was revoked");
+  std::exchange(on_part, {})(ExperimentFileEncoder().encode_header(header));
+  simulation.run_for(1s);
+  EXPECT_EQ(code, ErrorCode::kTokenRevoked);
 }
 
 TEST_F(SlowImport, EndsAtItsTimeout) {

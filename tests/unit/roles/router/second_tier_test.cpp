@@ -110,9 +110,9 @@ TEST_F(SecondTier, RoutersThatSubscribedToEachOtherStopAfterTheirLastViewers) {
   const auto displaced = std::ranges::find_if(
       router_ids_, [&](NodeId router_id) { return !neighborhoods.has_node(kArenaId, router_id); });
   ASSERT_LT(displaced - router_ids_.begin(), kFirstTierRouterCount);
-  // Only that router selects its sources again.
-  sequencers_[kLeaderId]->links.network.reset_link(*displaced);
-  machines_[kLeaderId]->request_poll();
+  // Only that router gets a status, and selects its sources again.
+  sequencers_[kLeaderId]->watcher_ids = {*displaced};
+  publish_status();
   simulation_.run_for(1s);
   for (RecordingViewer* viewer : viewers) {
     EXPECT_TRUE(viewer->is_live());
@@ -120,7 +120,6 @@ TEST_F(SecondTier, RoutersThatSubscribedToEachOtherStopAfterTheirLastViewers) {
   }
   simulation_.run_for(7s);
   EXPECT_THAT(get_direct_ranks(), IsEmpty());
-  EXPECT_THAT(sequencers_[kLeaderId]->watcher_ids, IsEmpty());
 }
 
 TEST_F(SecondTier, RelaysOnlyTheFramesOfTheCurrentLogGeneration) {
