@@ -86,6 +86,21 @@ TEST(Init, ReplicationFactorSetsTheControllersAlsoOfAddedNodes) {
   }
 }
 
+TEST(Init, DefaultMembersSurviveAMinorityOfUpToSixSequencers) {
+  const TemporaryDirectory directory;
+  std::string hosts = "127.0.9.1,127.0.9.2";
+  for (size_t count = 3; count <= 6; ++count) {
+    hosts += fmt::format(",127.0.9.{}", count);
+    const fs::path root = directory.get_path() / std::to_string(count);
+    run_json_command({"init", "--output-directory", root, "--sequencers", hosts, "127.0.9.1",
+                      "127.0.9.2", "127.0.9.3"});
+    const ClusterConfig cluster =
+        get_value(load_node_config(root / "hosts/127.0.9.1/sequencer.toml")).cluster;
+    EXPECT_EQ(cluster.replication_factor / 2, (count - 1) / 2) << count;
+    EXPECT_EQ(cluster.controllers.size(), cluster.replication_factor) << count;
+  }
+}
+
 TEST(Init, PartitionCountIsAlsoThatOfAddedNodes) {
   const TemporaryDirectory directory;
   const fs::path root = directory.get_path() / "cluster";

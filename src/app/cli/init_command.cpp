@@ -117,16 +117,18 @@ Result<std::vector<PlannedNode>> plan_nodes(const InitOptions& options) {
       nodes.push_back({host, make_node_config(options, role, number++, host)});
     }
   }
-  if (const size_t count = get_role_hosts(options, NodeRole::kSequencer).size();
-      count < options.replication_factor) {
+  const size_t sequencer_count = get_role_hosts(options, NodeRole::kSequencer).size();
+  const uint32_t replication_factor =
+      options.replication_factor.value_or(sequencer_count >= 5 ? 5 : 3);
+  if (sequencer_count < replication_factor) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "sequencer_count={} is less than --replication-factor={}", count,
-                      options.replication_factor);
+                      "sequencer_count={} is less than --replication-factor={}", sequencer_count,
+                      replication_factor);
   }
   ClusterConfig cluster{.id = "cluster-" + generate_token_key().substr(0, 8), .ca_file = "ca.crt"};
-  cluster.replication_factor = options.replication_factor;
+  cluster.replication_factor = replication_factor;
   cluster.partition_count_min = options.partition_count_min;
-  for (const PlannedNode& node : nodes | std::views::take(options.replication_factor)) {
+  for (const PlannedNode& node : nodes | std::views::take(replication_factor)) {
     cluster.controllers.push_back({node.config.node_id, node.config.peer_address});
   }
   for (PlannedNode& node : nodes) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,8 +17,9 @@ struct InitOptions {
   /// The hosts of every role whose list in `role_hosts` is missing or empty.
   std::vector<std::string> hosts;
   std::map<NodeRole, std::vector<std::string>> role_hosts;
-  /// Also the number of sequencers that host the controller.
-  uint32_t replication_factor = 3;
+  /// Also the number of sequencers that host the controller. By default 5 if there are as many
+  /// sequencers, and otherwise 3.
+  std::optional<uint32_t> replication_factor;
   uint32_t partition_count_min = 0;
   std::string state_directory = "/var/lib/tickarena";
   /// A sequencer's peer port. Simulators, routers and gateways use the next three.

@@ -710,7 +710,8 @@ class CommandLine {
     command.option_defaults()->always_capture_default();
     command
         .add_option("--replication-factor", init_.replication_factor,
-                    "Members of each partition and of the controller")
+                    "Members of each partition and of the controller; default: 5 from five "
+                    "sequencers on, else 3")
         ->check(CLI::IsMember({3, 5}));
     command.add_option("--partitions", init_.partition_count_min, kPartitionsHelp);
     command.add_option("--state-directory", init_.state_directory,
