@@ -15,5 +15,14 @@ TEST(CurrentTick, IncludesUnverifiedTicksUnlessTheArenaIsSuspended) {
   EXPECT_EQ(get_current_tick(arena), Tick{91});
 }
 
+TEST(CurrentTick, IsTheCommittedOneWhileTheArenaWaitsWithoutReplicas) {
+  pb::ArenaDescription arena;
+  arena.set_committed_tick(99);
+  arena.set_state(pb::ARENA_STATE_WAITING);
+  EXPECT_EQ(get_current_tick(arena), Tick{99});
+  arena.add_replicas();
+  EXPECT_EQ(get_current_tick(arena), Tick{100});
+}
+
 }  // namespace
 }  // namespace tickarena
