@@ -61,7 +61,7 @@ it lost an acknowledged command at seed 3.
 
 CI has the bounds that it had in 0.3.0: 70 million states for three members with an election and any forced node, and 86 million for five with three restarts.
 `--full` adds a third restart of three members, with 286 million. Five members with an election and three restarts exceed 16 GB: the first 456 million states,
-in 71 minutes, have no violation. An incomplete search fails, so the script has those bounds with two restarts, which take 222 million states.
+in 71 minutes, have no violation. An incomplete search fails, so those bounds run only with `--exhaustive`, and have never completed. With two restarts they take 222 million states.
 
 After the sequencer was split into libraries, the planted bug `ignore_log_generation` first gave different ticks at seed 911. It changed a header for one library only,
 so the history server refused every replica's fetch, and views failed instead of differing. It now changes a source file, and is reported at seed 19.

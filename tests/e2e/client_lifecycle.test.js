@@ -65,11 +65,11 @@ async function expectSpawnedBody(t, links, run) {
 
 /**
  * `source` prints the Unix times at which its view was not live. That is the right status only if
- * the cluster stalled, so an idle client must have had it too.
+ * the cluster stalled, so an idle student must have had it too, and for at most 1 s in all.
  */
 async function expectLiveView(t, source) {
-  const { student, spectator } = await cluster.createArena({ kind: "empty" });
-  const observer = await joinForTest(t, spectator);
+  const { student } = await cluster.createArena({ kind: "empty" });
+  const observer = await joinForTest(t, student);
   await waitUntil(() => observer.status === "live");
   const stalls = [];
   observer.on("status", () => {
@@ -84,8 +84,9 @@ async function expectLiveView(t, source) {
   const isNearStall = (time) =>
     stalls.some(({ startTime, endTime }) => time > startTime - 0.5 && time < endTime + 0.5);
   const staleTimes = await runProgram("Python", source, student);
+  const stallDuration = stalls.reduce((sum, stall) => sum + stall.endTime - stall.startTime, 0);
   assert.deepEqual(
-    staleTimes.filter((time) => !isNearStall(time)),
+    staleTimes.filter((time) => stallDuration > 1 || !isNearStall(time)),
     [],
   );
 }

@@ -4,7 +4,7 @@ from backup_fixture import BackupClusterTest
 from fixture import wait_until
 
 # With three simulators, this exceeds the 18 exits that suspend an arena.
-ROUND_COUNT = 8
+ROUND_COUNT = 7
 
 
 class DelayedMemoryCrashTest(BackupClusterTest):

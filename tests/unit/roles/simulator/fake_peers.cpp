@@ -56,6 +56,9 @@ void FakeLeader::push_ticks(Instant closed_at, bool requests_checkpoint) {
 void FakeLeader::on_peer_message(NodeId /*node_id*/, Channel /*channel*/, ByteView bytes) {
   pb::SimulatorMessage message;
   ASSERT_TRUE(message.ParseFromString(Bytes(bytes)));
+  if (message.has_load()) {
+    load = message.load();
+  }
   for (const pb::HashReport& report : message.hash_reports().reports()) {
     handle_report(report);
   }

@@ -54,6 +54,7 @@ class FakeLeader final : PeerHandler {
   std::vector<Tick> served_base_ticks;
   std::vector<pb::IsolatedRunNotice> isolated_run_notices;
   std::vector<pb::DivergenceReport> divergence_reports;
+  pb::SimulatorLoad load;
   bool is_reported_idle = false;
 
  private:

@@ -262,6 +262,23 @@ TEST_F(SimulatorRole, LightArenaPublishesEveryTickWhileAHeavyOneIsStuck) {
   expect_all_verified();
 }
 
+TEST_F(SimulatorRole, ReportsCongestionForItsOwnQueueButNotForLateTicks) {
+  assign_replicas();
+  for (int index = 0; index < 60; ++index) {
+    for (int tick_index = 0; tick_index < 3; ++tick_index) {
+      commit_ticks(1);
+      leader_->push_ticks(peer_environment_->get_time() - index * 5ms, false);
+    }
+    simulation_.run_for(3 * kTickPeriod);
+  }
+  ASSERT_TRUE(leader_->load.has_node_load());
+  EXPECT_EQ(leader_->load.congestion_duration_ms(), 0);
+
+  simulator_machine_.set_compute_delay(40ms);
+  run_ticks(120);
+  EXPECT_GE(leader_->load.congestion_duration_ms(), 1000);
+}
+
 TEST_F(SimulatorRole, ReportsIdleWorld) {
   command_count_max_ = 0;
   assign_replicas();
