@@ -4,6 +4,7 @@
 
 #include "client/protocol/common_messages.hpp"
 #include "cluster/key_inventory.hpp"
+#include "cluster/revocation_confirmation.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -44,7 +45,8 @@ Result<pb::ClusterMap> KeyClient::send_change(const pb::KeyChange& change) {
   }
 }
 
-Result<KeyClient::Outcome> KeyClient::wait_for_nodes(const pb::ClusterMap& first_map) {
+Result<KeyClient::Outcome> KeyClient::wait_for_nodes(const pb::ClusterMap& first_map,
+                                                     bool refuses_tokens) {
   const std::pair position(first_map.term(), first_map.sequence());
   Outcome outcome{first_map};
   for (const auto deadline = Clock::now() + kConfirmationTimeout;;) {
@@ -57,8 +59,10 @@ Result<KeyClient::Outcome> KeyClient::wait_for_nodes(const pb::ClusterMap& first
         awaits_live_node |= node.is_alive();
       }
     }
-    if (!awaits_live_node || Clock::now() >= deadline) {
-      return outcome;
+    const Result<void> confirmed =
+        refuses_tokens ? check_revocation_confirmed(outcome.map, position) : Result<void>();
+    if ((confirmed && !awaits_live_node) || Clock::now() >= deadline) {
+      return confirmed.map([&] { return outcome; });
     }
     std::this_thread::sleep_for(kKeyPollInterval);
     Result<pb::ClusterMap> map = send_change({});
@@ -71,7 +75,9 @@ Result<pb::ClusterMap> KeyClient::fetch_map() {
   const Result<pb::ClusterMap> first_map = send_change({});
   TICKARENA_RETURN_IF_ERROR(first_map);
   // The controller does not wait for the reports of unready nodes.
-  return wait_for_nodes(*first_map).map([](Outcome outcome) { return std::move(outcome.map); });
+  return wait_for_nodes(*first_map, /*refuses_tokens=*/false).map([](Outcome outcome) {
+    return std::move(outcome.map);
+  });
 }
 
 Result<KeyClient::Outcome> KeyClient::change_key(pb::KeyAction action, uint64_t fingerprint) {
@@ -84,8 +90,9 @@ Result<KeyClient::Outcome> KeyClient::change_key(pb::KeyAction action, uint64_t 
     change.set_last_disabled_at_unix_s(
         get_last_change_unix_s(KeyRegistry(map->keys()).get_entry(fingerprint)));
   }
-  Result<Outcome> outcome = send_change(change).and_then(
-      [this](const pb::ClusterMap& map) { return wait_for_nodes(map); });
+  Result<Outcome> outcome = send_change(change).and_then([&](const pb::ClusterMap& map) {
+    return wait_for_nodes(map, action != pb::KEY_ACTION_ENABLE);
+  });
   if (!outcome && protocol::is_retryable(outcome.error().code)) {
     outcome.error().message += "; the change may have taken effect, so repeat the command";
   }

@@ -30,7 +30,8 @@ class KeyClient {
 
   Result<pb::ClusterMap> send_change(const pb::KeyChange& change);
   /// Waits up to 5 s until every live gateway and router has reported `first_map` or a later one.
-  Result<Outcome> wait_for_nodes(const pb::ClusterMap& first_map);
+  /// With `refuses_tokens`, fails as check_revocation_confirmed() does.
+  Result<Outcome> wait_for_nodes(const pb::ClusterMap& first_map, bool refuses_tokens);
 
   std::unique_ptr<OperatorLink> link_;
 };

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/auth/key_records.hpp"
+#include "cluster/revocation_confirmation.hpp"
 #include "cluster/subject_revocations.hpp"
 
 namespace tickarena {
@@ -107,6 +108,17 @@ bool SubjectRevoker::is_refused(const Pending& pending) const {
          !parse_record(revocation) && find_subject(revocation.subject()) == nullptr;
 }
 
+Result<void> SubjectRevoker::check_confirmed(const Pending& pending) const {
+  if (!pending.map_position) {
+    return make_error(ErrorCode::kTimeout,
+                      "the controller did not answer; the revocation may have taken effect");
+  }
+  // A restore writes its arenas afterwards, through leaders that this gateway reaches.
+  return pending.revocation.is_restored()
+             ? Result<void>()
+             : check_revocation_confirmed(cluster_.get_map(), *pending.map_position);
+}
+
 bool SubjectRevoker::is_complete(const Pending& pending) const {
   const auto lacks_revocation = [&](const pb::NodeEntry& node) {
     return node.is_alive() &&
@@ -123,7 +135,7 @@ bool SubjectRevoker::is_complete(const Pending& pending) const {
          (pending.revocation.is_restored() ||
           environment_.get_wall_time().time_since_epoch().count() >
               pending.revocation.revoked_at_unix_s()) &&
-         is_acknowledged;
+         is_acknowledged && check_confirmed(pending);
 }
 
 Instant SubjectRevoker::poll() {
@@ -136,12 +148,8 @@ Instant SubjectRevoker::poll() {
       pending.callback(make_limit_error(pending.revocation));
     } else if (now < pending.deadline && !is_complete(pending)) {
       pending_.push_back(std::move(pending));
-    } else if (pending.map_position) {
-      pending.callback({});
     } else {
-      pending.callback(
-          make_error(ErrorCode::kTimeout,
-                     "the controller did not answer; the revocation may have taken effect"));
+      pending.callback(check_confirmed(pending));
     }
   }
   return now + kRevocationPollInterval;

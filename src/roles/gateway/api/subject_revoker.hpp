@@ -22,7 +22,8 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
   /// Calls `callback` once. After an error of kTimeout the outcome is unknown. Success waits until
   /// every live node has the revocation and, unless `is_restored`, the revoked second has ended, so
   /// a later token is valid. Fails with kLimitExceeded beyond get_revocation_count_max(), for which
-  /// key records count separately, so that a restore can repeat them beside a full list.
+  /// key records count separately, so that a restore can repeat them beside a full list. Also
+  /// fails as check_revocation_confirmed() does.
   void revoke_subject(pb::SubjectRevocation revocation, bool is_restored, Callback callback);
 
  private:
@@ -43,6 +44,7 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
   [[nodiscard]] Result<void> check_limit(const pb::SubjectRevocation& revocation) const;
   /// True if the controller will never store it, because other gateways have filled the list.
   [[nodiscard]] bool is_refused(const Pending& pending) const;
+  [[nodiscard]] Result<void> check_confirmed(const Pending& pending) const;
   [[nodiscard]] bool is_complete(const Pending& pending) const;
 
   Environment& environment_;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -284,6 +285,66 @@ TEST_P(RevokedStudent, GetsFramesForAtMostASecondAfterACut) {
   test_.run_until([&] { return student_.update_times.back() > cut_time + 5s; });
 }
 
+/// The members of the arena's partition, none of which hosts the controller, lose the other
+/// sequencers.
+class SplitNetwork : public RevocationPaths {
+ protected:
+  /// `far_nodes` stay with those members.
+  void split_network(Nodes far_nodes) {
+    for (const uint32_t node_id : gateways_[0]
+                                      ->node->get_cluster()
+                                      .find_partition(get_partition_id(test_.arena_ids[0]))
+                                      ->desired_node_ids()) {
+      far_nodes.push_back(sequencers_.at(node_id - 1));
+    }
+    for (dst::SimulatedNode& node : test_.cluster.get_nodes()) {
+      if (std::ranges::count(far_nodes, &node) == 0) {
+        near_nodes_.push_back(&node);
+      }
+    }
+    far_nodes_ = std::move(far_nodes);
+    set_cut(far_nodes_, near_nodes_, true);
+  }
+
+  HttpResponse revoke_subject() {
+    return send_admin_request(
+        {"POST", "/v1/revocations", {}, fmt::format(R"({{"subject": "{}"}})", kSubject)});
+  }
+
+  int list_links(const std::string& token) {
+    const std::string path = fmt::format("/v1/arenas/{}/links", test_.arena_ids[0]);
+    return test_.send_request(*gateways_[1], token, {"GET", path}).status;
+  }
+
+  Nodes near_nodes_;
+  Nodes far_nodes_;
+};
+
+TEST_P(SplitNetwork, RevocationIsConfirmedOnlyOnceNoNodeCanServeTheSubject) {
+  const std::string token = sign_token(Role::kAdmin);
+  split_network({gateways_[1]});
+  const HttpResponse response = revoke_subject();
+  EXPECT_EQ(response.status, 504);
+  EXPECT_THAT(response.body, testing::HasSubstr("not confirmed"));
+  EXPECT_EQ(test_.send_request(*gateways_[0], token, {"GET", "/v1/revocations"}).status, 401);
+  set_cut(far_nodes_, near_nodes_, false);
+  EXPECT_EQ(revoke_subject().status, 201);
+  EXPECT_EQ(list_links(token), 401);
+}
+
+TEST_P(SplitNetwork, RevocationIsConfirmedIfAllGatewaysAndRoutersHaveIt) {
+  split_network({});
+  EXPECT_EQ(revoke_subject().status, 201);
+}
+
+TEST_P(SplitNetwork, UnconfirmedRevocationHoldsBeyondTheSplit) {
+  const std::string token = sign_token(Role::kAdmin);
+  split_network({gateways_[1]});
+  revoke_subject();
+  // Expected to fail: journal/revocation-in-a-split.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(list_links(token), 200), "list_links");
+}
+
 std::string name_parameters(const testing::TestParamInfo<std::tuple<bool, bool>>& info) {
   return fmt::format("{}{}", std::get<0>(info.param) ? "Sparse" : "Dense",
                      std::get<1>(info.param) ? "Key" : "Subject");
@@ -292,6 +353,8 @@ std::string name_parameters(const testing::TestParamInfo<std::tuple<bool, bool>>
 INSTANTIATE_TEST_SUITE_P(, RevocationPaths, testing::Combine(testing::Bool(), testing::Bool()),
                          name_parameters);
 INSTANTIATE_TEST_SUITE_P(, RevokedStudent, testing::Combine(testing::Bool(), testing::Bool()),
+                         name_parameters);
+INSTANTIATE_TEST_SUITE_P(, SplitNetwork, testing::Combine(testing::Bool(), testing::Values(false)),
                          name_parameters);
 
 }  // namespace
