@@ -9,4 +9,4 @@ sequencer never rejoined. Running nodes never joined a restored cluster.
 
 **Fix.** A guard for the hosts ended the symptom. The transition itself is now gone: `LinkPlanner` computes one set of dialers and applies its difference ([design](../../one-control-plane.md)).
 
-**Test.** `ResizedCluster`, `IdleCluster.RunningNodesJoinANewHistory`, the simulation's schedule `resize`, and `cross_dense_limit` of the independent check.
+**Test.** `ResizedCluster`, `RestoredSparseCluster`, the simulation's schedule `resize`, and `cross_dense_limit` of the independent check.

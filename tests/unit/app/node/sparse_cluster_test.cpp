@@ -240,17 +240,24 @@ TEST_F(ResizedCluster, SequencersRejoinAfterARemoval) {
   EXPECT_LE(test_.measure_gap_ms(1s), 100);
 }
 
-TEST_F(IdleCluster, RunningNodesJoinANewHistory) {
-  for (dst::SimulatedNode* sequencer : cluster_.select_nodes(NodeRole::kSequencer)) {
-    sequencer->machine->cut_power();
-    sequencer->machine->get_disk().restore_image({});
+TEST(RestoredSparseCluster, NodesWithLeasesOnTheHostsJoinTheNewHistory) {
+  dst::ClusterShape shape;
+  shape.resources.controller_options.dense_node_count_max = 0;
+  ClassroomCluster test(1, shape, 0);
+  for (const dst::SimulatedNode& node : test.cluster.get_nodes()) {
+    node.node->get_cluster().use_partition(PartitionId{1});
+    if (node.config.role == NodeRole::kSequencer) {
+      node.machine->kill_process();
+      node.machine->get_disk().restore_image({});
+    }
   }
-  cluster_.start_all_nodes();
-  simulation_.run_for(20s);
+  test.cluster.start_all_nodes();
+  test.simulation.run_for(20s);
   const pb::ClusterMap& map =
-      cluster_.find_leader(kControllerPartitionId)->node->get_cluster().get_map();
-  EXPECT_EQ(std::ranges::count_if(map.nodes(), &pb::NodeEntry::is_alive), kNodeCount);
-  for (const dst::SimulatedNode& node : cluster_.get_nodes()) {
+      test.cluster.find_leader(kControllerPartitionId)->node->get_cluster().get_map();
+  EXPECT_EQ(std::ranges::count_if(map.nodes(), &pb::NodeEntry::is_alive),
+            test.cluster.get_nodes().size());
+  for (const dst::SimulatedNode& node : test.cluster.get_nodes()) {
     EXPECT_EQ(node.find_readiness_problem(), std::nullopt) << node.machine->get_host();
   }
 }
