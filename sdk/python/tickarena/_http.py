@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from functools import cache
 from typing import Any, NamedTuple, TypeVar
 
+from ._http_connection import open_request
 from .types import TickarenaError
 
 _Result = TypeVar("_Result")
@@ -78,10 +79,12 @@ def send_request(
     on_upload: Callable[[float], None] | None = None,
     on_download: Callable[[bytearray], None] | None = None,
     expected_status: int | None = None,
+    is_repeatable: bool = False,
 ) -> bytes:
     """Sends a dict as JSON without its None values, and returns the body of a 2xx response.
 
     `on_upload` gets the fraction of `body` that was sent, and `on_download` the response so far.
+    Raises "timeout" if the request may have taken effect, unless it is a GET or `is_repeatable`.
     """
     headers = {"Authorization": f"Bearer {link.token}", "Content-Type": "application/octet-stream"}
     if isinstance(body, dict):
@@ -95,12 +98,16 @@ def send_request(
     request = urllib.request.Request(link.base_url + path, data, headers, method=method)
     try:
         try:
-            with urllib.request.urlopen(request, timeout=timeout_s) as response:
+            with open_request(request, timeout_s) as response:
                 # A login proxy or a captive portal may answer instead of the gateway.
                 is_html = response.headers.get_content_type() == "text/html"
                 if is_html or expected_status not in (None, response.status):
                     subject = f"the response of {link.base_url} with status={response.status}"
                     raise TickarenaError("malformed", f"{subject} is not from a gateway")
+                if response.status == http.HTTPStatus.ACCEPTED:
+                    raise _create_unknown_outcome_error(
+                        "the action is saved, but its result is not known yet"
+                    )
                 content = bytearray()
                 while on_download and (part := response.read1(_PART_BYTES)):
                     content += part
@@ -112,7 +119,22 @@ def send_request(
             with response:
                 raise _read_error(response) from None
     except (OSError, ValueError, http.client.HTTPException) as cause:
-        raise create_network_error(link.base_url, cause) from cause
+        error = create_network_error(link.base_url, cause)
+        if method != "GET" and not is_repeatable and _may_have_arrived(cause):
+            error = _create_unknown_outcome_error(error.message)
+        raise error from cause
+
+
+def _may_have_arrived(cause: Exception) -> bool:
+    if isinstance(cause, urllib.error.HTTPError):
+        # With 503, a proxy says that it has not forwarded the request.
+        return cause.code >= 500 and cause.code != http.HTTPStatus.SERVICE_UNAVAILABLE
+    # urllib raises URLError or ValueError only until it has sent the whole request.
+    return not isinstance(cause, (urllib.error.URLError, ValueError))
+
+
+def _create_unknown_outcome_error(cause: str) -> TickarenaError:
+    return TickarenaError("timeout", f"{cause}; the request may or may not have taken effect")
 
 
 def request_change(link: Link, method: str, path: str, body: dict[str, Any] | None = None) -> None:
@@ -159,7 +181,8 @@ def parse_json(body: bytes) -> dict[str, Any]:
 def request_join(link: Link, name: str | None = None) -> dict[str, Any]:
     """Exchanges a token for an identity and the addresses of the servers."""
     path = f"/v1/arenas/{link.require_arena_id()}/join"
-    join = parse_json(send_request(link, "POST", path, {"name": name}, _JOIN_TIMEOUT_S))
+    body = {"name": name}
+    join = parse_json(send_request(link, "POST", path, body, _JOIN_TIMEOUT_S, is_repeatable=True))
     if not join.keys() >= {"token", "router_urls", "gateway_urls"}:
         raise TickarenaError("malformed", f"the response of {link.base_url} is not that of a join")
     return join

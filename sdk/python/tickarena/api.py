@@ -1,13 +1,14 @@
 """Arenas, links, rosters and experiments, over HTTP."""
 
 import dataclasses
-import secrets
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Literal, TypeVar
 
 from ._http import parse_json, parse_link, request_change, retry_transfer, send_request
+from ._idempotency_keys import IdempotencyKeys, generate_idempotency_key
 from .match_types import JsonObject
 from .types import TickarenaError
 
@@ -105,18 +106,19 @@ def _parse_last_line(lines: bytes | bytearray) -> dict[str, Any]:
 class Api:
     """Blocking calls with the token of `link`. Each may raise TickarenaError.
 
-    docs/http-api.md names the role that each call needs.
+    docs/http-api.md names the role that each call needs. After "timeout", a change may have taken
+    effect. A creation, fork, save or score correction that repeats a failed call of the same Api
+    takes effect only once.
     """
 
     def __init__(self, link: str) -> None:
         self._link = parse_link(link)
-        # The idempotency key of each save that has not succeeded, by its arguments.
-        self._save_keys: dict[tuple[object, ...], str] = {}
+        self._keys = IdempotencyKeys()
 
     def create_arena(self, name: str, scene: dict[str, Any] | str) -> ArenaDetails:
         """`scene` is a scene document, or the text of a scene file."""
         body = {"name": name, "scene": scene}
-        return _read_record(ArenaDetails, self._request_json("POST", "/v1/arenas", body))
+        return _read_record(ArenaDetails, self._request_creation("/v1/arenas", body))
 
     def list_arenas(self) -> list[ArenaSummary]:
         arenas = self._list_all_items("/v1/arenas", "arenas")
@@ -144,7 +146,7 @@ class Api:
         team: str | None = None,
     ) -> ShareLink:
         body = {"role": role, "ttl_s": ttl_s, "participant_limit": participant_limit, "team": team}
-        path = f"/v1/arenas/{arena_id}/links"
+        path = f"/v1/arenas/{arena_id}/links?idempotency_key={generate_idempotency_key()}"
         link = self._request_json("POST", path, body)
         if "notice" in link:
             warnings.warn(link["notice"], stacklevel=2)
@@ -199,11 +201,12 @@ class Api:
     def adjust_score(self, arena_id: int, amount: int, **fields: int | str) -> None:
         """`fields` has `participant_id` or `team`, and optionally `counter` and `round`."""
         body = {"action": "adjust_score", "amount": amount, **fields}
-        self._request_json("POST", f"/v1/arenas/{arena_id}/actions", body)
+        self._keys.send_with_key((arena_id, body), partial(self._request_action, arena_id, body))
 
     def set_team(self, arena_id: int, participant_id: int, team: str) -> None:
         body = {"action": "set_team", "participant_id": participant_id, "team": team}
-        self._request_json("POST", f"/v1/arenas/{arena_id}/actions", body)
+        # The key of a failed call would make this one do nothing after a later change of team.
+        self._request_action(arena_id, body, generate_idempotency_key())
 
     def approve_names(self, arena_id: int, names: dict[int, str]) -> None:
         """Sets the names that the audience sees, by participant id. An empty name withdraws one."""
@@ -221,17 +224,10 @@ class Api:
     def save_experiment(
         self, arena_id: int, name: str, first_tick: int | None = None, last_tick: int | None = None
     ) -> Experiment:
-        """The range defaults to all verified ticks.
-
-        A call that repeats a failed one returns the experiment that the failed one may have saved.
-        """
+        """The range defaults to all verified ticks."""
         fields = {"name": name, "first_tick": first_tick, "last_tick": last_tick}
-        request = (arena_id, repr(fields))
-        key = self._save_keys.setdefault(request, secrets.token_hex(8))
         path = f"/v1/arenas/{arena_id}/experiments"
-        saved = self._request_json("POST", path, {**fields, "idempotency_key": key})
-        self._save_keys.pop(request, None)
-        return _read_record(Experiment, saved)
+        return _read_record(Experiment, self._request_creation(path, fields))
 
     def list_experiments(self, arena_id: int) -> list[Experiment]:
         response = self._request_json("GET", f"/v1/arenas/{arena_id}/experiments")
@@ -280,6 +276,7 @@ class Api:
                 _IMPORT_STALL_TIMEOUT_S,
                 lambda fraction: on_progress("upload", fraction),
                 report_verification,
+                is_repeatable=True,
             )
             result = _parse_last_line(lines)
             if error := result.get("error"):
@@ -299,7 +296,16 @@ class Api:
         """Creates an arena from the state after `tick`, by default the source's last one."""
         path = f"{get_source_path(arena_id, experiment_id)}/fork"
         body = {"tick": tick, "name": name}
-        return _read_record(ArenaDetails, self._request_json("POST", path, body))
+        return _read_record(ArenaDetails, self._request_creation(path, body))
+
+    def _request_creation(self, path: str, fields: dict[str, Any]) -> dict[str, Any]:
+        return self._keys.send_with_key(
+            (path, fields),
+            lambda key: self._request_json("POST", path, {**fields, "idempotency_key": key}),
+        )
+
+    def _request_action(self, arena_id: int, body: dict[str, Any], key: str) -> None:
+        self._request_json("POST", f"/v1/arenas/{arena_id}/actions?idempotency_key={key}", body)
 
     def _list_all_items(self, path: str, key: str) -> list[Any]:
         """Concatenates the array `key` of all pages of `path`."""

@@ -6,6 +6,7 @@ import {
   retryTransfer,
   sendRequest,
 } from "./http.js";
+import { generateIdempotencyKey, IdempotencyKeys } from "./idempotency_keys.js";
 import type { MatchResults, ScoreCorrection } from "./match_types.js";
 import type { ProgramLanguage, ProgramSummary, StoredProgram } from "./program_types.js";
 import { type ErrorCode, type Permissions, type Role, TickarenaError } from "./types.js";
@@ -127,10 +128,13 @@ export interface ShareLink {
   expiresAt: number;
 }
 
-/** The HTTP API; docs/http-api.md names the role that each call needs. Failures are TickarenaErrors. */
+/**
+ * The HTTP API; docs/http-api.md names the role that each call needs. Failures are TickarenaErrors.
+ * After "timeout", a change may have taken effect. A creation, fork, save or score correction that
+ * repeats a failed call of the same Api takes effect only once.
+ */
 export class Api {
-  /** The idempotency key of each save that has not succeeded, by its arguments. */
-  private readonly saveKeys = new Map<string, string>();
+  private readonly keys = new IdempotencyKeys();
 
   constructor(readonly endpoint: Endpoint) {}
 
@@ -140,8 +144,7 @@ export class Api {
     scene: object | string,
     { idempotencyKey }: CreateOptions = {},
   ): Promise<ArenaSummary> {
-    const body = { name, scene, idempotency_key: idempotencyKey };
-    return requestJson(this.endpoint, "POST", "/v1/arenas", body);
+    return this.requestCreation("/v1/arenas", { name, scene }, idempotencyKey);
   }
 
   listArenas(): Promise<ArenaSummary[]> {
@@ -169,24 +172,14 @@ export class Api {
     await requestChange(this.endpoint, "DELETE", path);
   }
 
-  /**
-   * The range defaults to all verified ticks. Fails with "conflict" if `name` has another range.
-   * A call that repeats a failed one returns the experiment that the failed one may have saved.
-   */
-  async saveExperiment(
+  /** The range defaults to all verified ticks. Fails with "conflict" if `name` has another range. */
+  saveExperiment(
     arenaId: number,
     name: string,
     range: { firstTick?: number; lastTick?: number } = {},
   ): Promise<Experiment> {
     const fields = { name, first_tick: range.firstTick, last_tick: range.lastTick };
-    const request = JSON.stringify([arenaId, fields]);
-    const key = this.saveKeys.get(request) ?? Math.random().toString(36).slice(2);
-    this.saveKeys.set(request, key);
-    const path = `/v1/arenas/${arenaId}/experiments`;
-    const body = { ...fields, idempotency_key: key };
-    const experiment = await requestJson<Experiment>(this.endpoint, "POST", path, body);
-    this.saveKeys.delete(request);
-    return experiment;
+    return this.requestCreation(`/v1/arenas/${arenaId}/experiments`, fields);
   }
 
   async listExperiments(arenaId: number): Promise<Experiment[]> {
@@ -223,7 +216,8 @@ export class Api {
     { onProgress }: ImportOptions = {},
   ): Promise<Experiment> {
     const blob = new Blob([file]);
-    const observer = {
+    const options = {
+      isRepeatable: true,
       onUpload: (fraction: number) => onProgress?.("upload", fraction),
       onDownload: (part: Uint8Array) => {
         const { progress } = parseLastLine(part);
@@ -235,7 +229,7 @@ export class Api {
     const path = "/v1/experiments?progress=true";
     return retryTransfer(async () => {
       const result = parseLastLine(
-        await sendRequest(this.endpoint, "POST", path, blob, IMPORT_TIMEOUT_MS, observer),
+        await sendRequest(this.endpoint, "POST", path, blob, IMPORT_TIMEOUT_MS, options),
       );
       if (result.id === undefined) {
         const { code = "malformed", message = "the response has no result" } = result.error ?? {};
@@ -252,11 +246,7 @@ export class Api {
     { experimentId, tick, name, idempotencyKey }: ForkOptions = {},
   ): Promise<ArenaSummary> {
     const path = `${getSourcePath(arenaId, experimentId)}/fork`;
-    return requestJson(this.endpoint, "POST", path, {
-      tick,
-      name,
-      idempotency_key: idempotencyKey,
-    });
+    return this.requestCreation(path, { tick, name }, idempotencyKey);
   }
 
   createLink(
@@ -270,7 +260,8 @@ export class Api {
       participant_limit: options.participantLimit,
       team: options.team,
     };
-    return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/links`, body);
+    const path = `/v1/arenas/${arenaId}/links?idempotency_key=${generateIdempotencyKey()}`;
+    return requestJson(this.endpoint, "POST", path, body);
   }
 
   async listLinks(arenaId: number): Promise<LinkRecord[]> {
@@ -371,13 +362,14 @@ export class Api {
     { participantId, ...fields }: ScoreCorrection,
   ): Promise<{ tick: number }> {
     const body = { action: "adjust_score", participant_id: participantId, ...fields };
-    return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/actions`, body);
+    return this.keys.sendWithKey([arenaId, body], (key) => this.requestAction(arenaId, body, key));
   }
 
   /** Moves a participant to another team, in the lobby. */
   setTeam(arenaId: number, participantId: number, team: string): Promise<{ tick: number }> {
     const body = { action: "set_team", participant_id: participantId, team };
-    return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/actions`, body);
+    // The key of a failed call would make this one do nothing, although the team has changed since.
+    return this.requestAction(arenaId, body, generateIdempotencyKey());
   }
 
   /** Sets the names that the audience sees, by participant id. An empty name withdraws one. */
@@ -418,6 +410,20 @@ export class Api {
   async removeStudent(arenaId: number, participantId: number): Promise<void> {
     const path = `/v1/arenas/${arenaId}/participants/${participantId}`;
     await requestChange(this.endpoint, "DELETE", path);
+  }
+
+  private requestCreation<Result>(path: string, fields: object, key?: string): Promise<Result> {
+    const send = (idempotencyKey: string) =>
+      requestJson<Result>(this.endpoint, "POST", path, {
+        ...fields,
+        idempotency_key: idempotencyKey,
+      });
+    return key ? send(key) : this.keys.sendWithKey([path, fields], send);
+  }
+
+  private requestAction(arenaId: number, body: object, key: string): Promise<{ tick: number }> {
+    const path = `/v1/arenas/${arenaId}/actions?idempotency_key=${key}`;
+    return requestJson(this.endpoint, "POST", path, body);
   }
 }
 

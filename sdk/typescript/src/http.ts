@@ -1,4 +1,5 @@
 import { fetchResponse, trackUpload } from "#platform";
+import { RETRYABLE_CODES } from "./retry_rules.js";
 import { type ErrorCode, type Role, TickarenaError } from "./types.js";
 
 /** A save or a fork may replay for 30 s before it answers. */
@@ -103,13 +104,16 @@ export interface TransferObserver {
 }
 
 interface RequestOptions extends TransferObserver {
-  /** Default: any 2xx status. */
+  /** Default: any 2xx status but 202. */
   expectedStatus?: number;
+  /** Whether a second copy of the request is harmless without a key. Default: only for a GET. */
+  isRepeatable?: boolean;
 }
 
 /**
  * Sends `body` as JSON, unless it is a Blob. Returns the body of a 2xx response, and throws a
- * TickarenaError otherwise. `timeoutMs` starts again with each part of the response.
+ * TickarenaError otherwise, with the code "timeout" if a change may have taken effect. `timeoutMs`
+ * starts again with each part of the response.
  */
 export async function sendRequest(
   { baseUrl, token }: Endpoint,
@@ -117,7 +121,12 @@ export async function sendRequest(
   path: string,
   body?: object,
   timeoutMs = REQUEST_TIMEOUT_MS,
-  { onUpload = () => undefined, onDownload, expectedStatus }: RequestOptions = {},
+  {
+    onUpload = () => undefined,
+    onDownload,
+    expectedStatus,
+    isRepeatable = method === "GET",
+  }: RequestOptions = {},
 ): Promise<Uint8Array<ArrayBuffer>> {
   const contentType = body instanceof Blob ? "application/octet-stream" : "application/json";
   const controller = new AbortController();
@@ -150,7 +159,9 @@ export async function sendRequest(
     );
     bytes = new Uint8Array(await new Response(parts).arrayBuffer());
   } catch (error) {
-    throw createNetworkError(baseUrl, error as Error);
+    const networkError = createNetworkError(baseUrl, error as Error);
+    const isUnsent = networkError.code === "bad_certificate" || isConnectError(error as Error);
+    throw isRepeatable || isUnsent ? networkError : createUnknownOutcomeError(networkError.message);
   } finally {
     clearTimeout(timer);
   }
@@ -161,13 +172,38 @@ export async function sendRequest(
       const message = `the response of ${baseUrl} with status=${response.status} is not from a gateway`;
       throw new TickarenaError("malformed", message);
     }
+    if (response.status === 202) {
+      throw createUnknownOutcomeError("the action is saved, but its result is not known yet");
+    }
     return bytes;
   }
   const { error } = (parseJson(bytes) ?? {}) as { error?: { code: ErrorCode; message: string } };
   // A proxy may answer with JSON of any other form.
-  throw typeof error?.code === "string" && typeof error.message === "string"
-    ? new TickarenaError(error.code, error.message)
-    : new TickarenaError("unavailable", `${baseUrl} answered with HTTP status ${response.status}`);
+  if (typeof error?.code === "string" && typeof error.message === "string") {
+    throw new TickarenaError(error.code, error.message);
+  }
+  const message = `${baseUrl} answered with HTTP status ${response.status}`;
+  // With 503, a proxy says that it has not forwarded the request.
+  throw isRepeatable || response.status < 500 || response.status === 503
+    ? new TickarenaError("unavailable", message)
+    : createUnknownOutcomeError(message);
+}
+
+function createUnknownOutcomeError(cause: string): TickarenaError {
+  return new TickarenaError("timeout", `${cause}; the request may or may not have taken effect`);
+}
+
+/** Returns true if `error` preceded the request's first byte. A browser does not tell. */
+function isConnectError(error: Error): boolean {
+  const { cause, errors, syscall, code } = error as Error & {
+    errors?: Error[];
+    syscall?: string;
+    code?: unknown;
+  };
+  return cause instanceof Error
+    ? isConnectError(cause)
+    : (errors?.every(isConnectError) ??
+        (syscall === "connect" || syscall === "getaddrinfo" || code === "UND_ERR_CONNECT_TIMEOUT"));
 }
 
 /** Names the innermost cause of `error`, because fetch() itself says only "fetch failed". */
@@ -220,7 +256,9 @@ export interface JoinResponse {
 /** Exchanges the token of `link` for an identity and the addresses of the servers. */
 export async function requestJoin(link: Link, timeoutMs: number, name?: string) {
   const path = `/v1/arenas/${requireArenaId(link)}/join`;
-  const join = await requestJson<JoinResponse | null>(link, "POST", path, { name }, timeoutMs);
+  const join = await requestJson<JoinResponse | null>(link, "POST", path, { name }, timeoutMs, {
+    isRepeatable: true,
+  });
   if (!join?.token || !join.routerUrls || !join.gatewayUrls) {
     throw new TickarenaError("malformed", `the response of ${link.baseUrl} is not that of a join`);
   }
@@ -241,15 +279,7 @@ export function dependsOnKeyOrClock(error: unknown): boolean {
 }
 
 export function isRetryable(error: unknown): boolean {
-  const codes: ErrorCode[] = [
-    "io_error",
-    "no_quorum",
-    "overloaded",
-    "rate_limited",
-    "timeout",
-    "unavailable",
-  ];
-  return error instanceof TickarenaError && codes.includes(error.code);
+  return error instanceof TickarenaError && RETRYABLE_CODES.includes(error.code);
 }
 
 /** Repeats `request` after each retryable error, until `deadline` on performance.now(). */

@@ -1,8 +1,9 @@
 import { Arena } from "./arena.js";
 import { Connection } from "./connection.js";
-import { isRetryable, type Link, parseLink, requestJoin, retryRequest } from "./http.js";
+import { type Link, parseLink, requestJoin, retryRequest } from "./http.js";
 import { joinWithStoredIdentity } from "./identity.js";
-import { type ArenaStatus, type CommandOutcome, type ErrorCode, TickarenaError } from "./types.js";
+import { isInconclusive } from "./retry_rules.js";
+import { type ArenaStatus, type ErrorCode, TickarenaError } from "./types.js";
 import { WasmInstance } from "./wasm.js";
 
 const JOIN_REQUEST_TIMEOUT_MS = 10_000;
@@ -99,11 +100,4 @@ async function requestIdentity(link: Link, options: JoinOptions, deadline: numbe
   return identityToken || !name || !storesIdentity
     ? joinWithToken(identityToken ?? link.token)
     : joinWithStoredIdentity(link.token, name, joinWithToken);
-}
-
-function isInconclusive(outcome: CommandOutcome): boolean {
-  return outcome.status === "refused"
-    ? ["suspended", "tick_closed"].includes(outcome.code) ||
-        isRetryable(new TickarenaError(outcome.code, ""))
-    : outcome.status === "saved" || outcome.status === "unresolved";
 }

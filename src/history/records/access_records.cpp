@@ -17,7 +17,8 @@ namespace {
 
 /// The sender of the commands that come from the HTTP API. No participant has this id.
 constexpr uint32_t kApiParticipantId = std::numeric_limits<uint32_t>::max();
-/// Entries of version 1 keep this many actions, whatever their age.
+/// Entries of version 1 keep this many actions, whatever their age. Later ones keep those among
+/// them whose key has kClientKeyPrefix.
 constexpr int kRecentActionCountMax = 256;
 /// An action's key is kept for this many ticks, and an older request is refused with kOverloaded.
 /// A gateway repeats a request for 5 s.
@@ -257,10 +258,18 @@ Result<pb::SavedAction> save_action(pb::ArenaRecord& arena, const pb::AccessChan
                       change.base_tick(), committed_tick);
   }
   if (entry_version >= 2) {
-    actions.erase(actions.begin(),
-                  std::partition_point(actions.begin(), actions.end(), [&](const auto& saved) {
-                    return is_expired(saved.tick());
-                  }));
+    const auto expired_end = std::partition_point(
+        actions.begin(), actions.end(),
+        [&](const pb::SavedAction& saved) { return is_expired(saved.tick()); });
+    const auto recent_begin =
+        std::min(expired_end, actions.end() - std::min(actions.size(), kRecentActionCountMax));
+    const auto excess_count = static_cast<int>(recent_begin - actions.begin());
+    actions.erase(std::remove_if(recent_begin, expired_end,
+                                 [](const pb::SavedAction& saved) {
+                                   return !saved.idempotency_key().starts_with(kClientKeyPrefix);
+                                 }),
+                  expired_end);
+    actions.DeleteSubrange(0, excess_count);
   } else if (actions.size() == kRecentActionCountMax) {
     actions.DeleteSubrange(0, 1);
   }

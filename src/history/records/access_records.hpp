@@ -14,6 +14,10 @@ inline constexpr uint32_t kLinkParticipantCountMax = 4'096;
 /// As many as the world can block. A further removal is refused with kLimitExceeded.
 inline constexpr int kRemovedSubjectCountMax = 4'096;
 
+/// Begins the idempotency key of a change that its client may repeat at any later time. Gateways
+/// use it from cluster version 6 on, because the nodes of version 5 forget an action after 6 s.
+inline constexpr std::string_view kClientKeyPrefix = "client-";
+
 /// Applies a committed change other than one of programs. Its world commands are scheduled for the
 /// arena's next ticks, so they are as durable as the change itself.
 Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,

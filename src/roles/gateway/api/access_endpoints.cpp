@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "history/records/access_records.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/api/match_endpoints.hpp"
@@ -42,6 +43,18 @@ std::string_view explain_declined_action(const world::Command& command,
   }
 }
 
+/// Returns a key that only a repetition of `call` by the same caller shares, if the call has the
+/// query parameter idempotency_key. Version 5 ignores that, but would refuse a field of the body.
+std::optional<std::string> find_client_key(const ApiCall& call, ClusterVersion version) {
+  const std::string key = call.request.find_query_parameter("idempotency_key").value_or("");
+  if (key.empty()) {
+    return std::nullopt;
+  }
+  return fmt::format("{}{:016x}{:016x}", version >= kSecondClusterVersion ? kClientKeyPrefix : "",
+                     hash_bytes(key, hash_bytes(call.claims.subject, call.claims.link_id)),
+                     hash_bytes(call.request.body));
+}
+
 HttpResponse make_empty_response(const pb::AccessChangeResult& /*result*/) {
   return {.status = 204};
 }
@@ -59,8 +72,12 @@ void AccessEndpoints::submit_access_change(const CallPointer& call, pb::AccessCh
 void AccessEndpoints::commit_access_change(
     const CallPointer& call, pb::AccessChange change,
     std::function<void(const pb::AccessChangeResult&)> on_committed) {
+  pb::ArenaRequest request = make_access_request(environment_, *call, std::move(change));
+  if (const auto key = find_client_key(*call, cluster_.get_version())) {
+    request.mutable_change_access()->mutable_change()->set_idempotency_key(*key);
+  }
   requester_.send_request(
-      get_partition_id(call->arena_id), make_access_request(environment_, *call, std::move(change)),
+      get_partition_id(call->arena_id), std::move(request),
       [call, on_committed = std::move(on_committed)](const Result<pb::ArenaResponse>& response) {
         response ? on_committed(response->access())
                  : call->respond(tl::unexpected(response.error()));
@@ -140,20 +157,24 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   link.set_participant_limit(participant_limit);
   link.set_parent_link_id(creator.link_id);
   link.set_nonce(environment_.generate_random());
-  submit_access_change(call, std::move(change),
-                       [this, claims = std::move(claims), credential = make_credential(creator),
-                        notice](const pb::AccessChangeResult& result) mutable {
-                         claims.link_id = result.link().link_id();
-                         claims.link_nonce = result.link().nonce();
-                         // If the creator's key was deleted meanwhile, its successor must not sign
-                         // the link.
-                         return authority_.check_credential(credential)
-                             .and_then([&] { return authority_.sign_token(claims); })
-                             .map([&](const std::string& token) {
-                               return api::make_token_response(token, claims,
-                                                               cluster_.get_description(), notice);
-                             });
-                       });
+  submit_access_change(
+      call, std::move(change),
+      [this, call, claims = std::move(claims), credential = make_credential(creator),
+       notice](const pb::AccessChangeResult& result) mutable {
+        claims.link_id = result.link().link_id();
+        claims.link_nonce = result.link().nonce();
+        if (find_client_key(*call, cluster_.get_version())) {
+          // A repeated request gets the link of the first one, which expires earlier.
+          claims.expires_at =
+              std::chrono::sys_seconds(std::chrono::seconds(result.link().expires_at_unix_s()));
+        }
+        // If the creator's key was deleted meanwhile, its successor must not sign the link.
+        return authority_.check_credential(credential)
+            .and_then([&] { return authority_.sign_token(claims); })
+            .map([&](const std::string& token) {
+              return api::make_token_response(token, claims, cluster_.get_description(), notice);
+            });
+      });
   return {};
 }
 

@@ -89,6 +89,29 @@ TEST_F(AccessRecords, RepeatedActionIsRecognizedOrRefusedButNeverSavedAgain) {
   EXPECT_LT(arena.access().recent_actions_size(), 6'000);
 }
 
+TEST_F(AccessRecords, ActionWithAClientKeyIsRecognizedAfterAnyTime) {
+  const auto send_action = [&](int key) {
+    pb::AccessChange change = begin_action();
+    change.set_idempotency_key(fmt::format("{}{}", kClientKeyPrefix, key));
+    return apply_change(change).value().action().tick();
+  };
+  const auto pass_minute = [&] {
+    for (int index = 0; index < 3600; ++index) {
+      close_tick();
+    }
+  };
+  EXPECT_EQ(send_action(0), 1);
+  for (int key = 1; key <= 1000; ++key) {
+    pass_minute();
+    ASSERT_TRUE(apply_change(begin_action()));
+    send_action(key);
+    if (key == 200) {
+      EXPECT_EQ(send_action(0), 1);
+    }
+  }
+  EXPECT_LE(arena.access().recent_actions_size(), 257);
+}
+
 TEST_F(AccessRecords, ClearSkipsAStudentWhoConnectedAfterItsRequestBegan) {
   ParticipantIndex participants;
   pb::SessionOpening opening;
