@@ -1,5 +1,7 @@
 """Checks the Gymnasium environment, and prints the return of an episode of line following."""
 
+import math
+import unittest
 import warnings
 
 import gymnasium
@@ -10,6 +12,16 @@ import tickarena.rover_env  # noqa: F401
 warnings.simplefilter("error")
 for kind in ("maze", "maze_race", "collect", "football"):
     check_env(gymnasium.make("tickarena/Rover-v0", scene={"kind": kind}).unwrapped)
+
+scene = {"kind": "collect", "match": {"duration_s": 1}}
+environment = gymnasium.make("tickarena/Rover-v0", scene=scene, render_mode=None)
+assert "tickarena.rover_env:RoverEnv" in environment.spec.to_json()
+environment.reset(seed=1)
+ends = [environment.step([0, 0, 0])[2:4] for _ in range(20)]
+assert ends == [(False, False)] * 19 + [(False, True)], ends
+environment.reset()
+with unittest.TestCase().assertRaisesRegex(ValueError, "NaN"):
+    environment.step([math.nan, 0, 0])
 
 environment = gymnasium.make("tickarena/Rover-v0", scene={"kind": "line_following"}, speed_max=1.5)
 observation, _ = environment.reset(seed=1)

@@ -131,6 +131,33 @@ test("time passes only in a step, a wait or an awaited outcome", async () => {
   assert.throws(() => simulation.step(), /closed/);
 });
 
+test("a sensor read renews the wheel speeds", async () => {
+  const simulation = await createSimulation(EMPTY_SCENE);
+  const robot = new Robot(simulation);
+  await robot.setWheelSpeeds(1, 1);
+  for (let index = 0; index < 20; index++) {
+    simulation.step(12);
+    await robot.measureDistance();
+  }
+  assert.ok(Math.abs((await robot.getX()) - 4.05) < 0.05);
+});
+
+test("the gripper repeats a late command, and throws for a refused one", async () => {
+  const simulation = await createSimulation({
+    rover_starts: [{ position: [0, 0] }],
+    bodies: [{ size: [0.3, 0.3], position: [0.8, 0], tags: ["crate"] }],
+    match: { gripper: { tags: ["crate"] } },
+  });
+  const [robot, setGripper] = [new Robot(simulation), simulation.setGripper.bind(simulation)];
+  // Tick 1 is closed, and tick -1 is invalid.
+  const ticks = [1, 1, 0, 1, 0, -1];
+  simulation.setGripper = (isClosed) => setGripper(isClosed, { tick: ticks.shift() });
+  assert.equal(await robot.closeGripper(), true);
+  await robot.openGripper();
+  assert.equal(simulation.getScoreboard().players[0].heldBodyId, null);
+  await assert.rejects(robot.openGripper(), { code: "invalid_argument" });
+});
+
 test("Python example first_steps", async () => {
   const { student } = await cluster.createArena(EMPTY_SCENE);
   const path = getRepositoryPath("sdk/python/examples/first_steps.py");

@@ -38,6 +38,22 @@ class BlockingTest(unittest.TestCase):
         self.assertEqual(arena.remove_joint(joint.id).result().status, "applied")
         self.assertEqual(arena.remove_joint(joint.id).result().code, "joint_not_found")
 
+    def test_interrupted_method_of_a_future_does_not_block_the_client(self):
+        arena = self.join("student")
+        command = arena.drive(0, 0, tick=arena.tick_info.tick + 100)
+        # A signal handler runs in this state if it interrupts result() or add_done_callback().
+        with command._condition:
+            arena.wait_for_tick(130, TIMEOUT_S)
+            self.assertIsNotNone(arena.drive(0, 0).result(TIMEOUT_S))
+        self.assertIsNotNone(command.result(TIMEOUT_S))
+
+    def test_move_that_close_abandons_is_unresolved(self):
+        arena = self.join("student")
+        move = arena.move_rover(degrees=36_000, speed=1)
+        arena.wait_for_tick(10, TIMEOUT_S)
+        arena.close()
+        self.assertEqual(move.result(TIMEOUT_S).status, "unresolved")
+
     def test_motor_reaches_its_target_and_details_describe_it(self):
         arena = self.join("teacher")
         post = arena.spawn_body("circle", 6, -6, radius=0.1, kind="static").result()

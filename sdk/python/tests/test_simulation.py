@@ -1,10 +1,40 @@
 """Simulation and Robot. They need no cluster."""
 
+import copy
+import itertools
+import pickle
+import sys
 import unittest
+from unittest import mock
 
 from tickarena import Robot, Simulation, TickarenaError
 
 EMPTY_SCENE = {"kind": "empty", "rover_starts": [{"position": [0, 0]}]}
+GRIPPER_SCENE = {
+    "rover_starts": [{"position": [0, 0]}],
+    "bodies": [{"size": [0.3, 0.3], "position": [0.8, 0], "tags": ["crate"]}],
+    "match": {"gripper": {"tags": ["crate"]}},
+}
+
+
+def run_with_interrupt(function, event_index):
+    """Raises KeyboardInterrupt at a call or return within `function`, as a signal may.
+
+    Returns False if `function` has no event with `event_index`.
+    """
+    indexes = itertools.count()
+
+    def handle_event(_frame, event, _argument):
+        if event in ("call", "c_return") and next(indexes) == event_index:
+            raise KeyboardInterrupt
+
+    try:
+        sys.setprofile(handle_event)
+        function()
+        sys.setprofile(None)
+    except KeyboardInterrupt:
+        return True
+    return False
 
 
 class SimulationTest(unittest.TestCase):
@@ -54,3 +84,66 @@ class SimulationTest(unittest.TestCase):
         while robot.get_x() > -1:
             pass
         self.assertAlmostEqual(robot.get_x(), -1, delta=0.02)
+
+    def test_sensor_read_renews_the_wheel_speeds(self):
+        simulation = Simulation(EMPTY_SCENE)
+        robot = Robot(simulation)
+        robot.set_wheel_speeds(1, 1)
+        for _ in range(20):
+            simulation.step(12)
+            robot.measure_distance()
+        self.assertAlmostEqual(robot.get_x(), 4.05, delta=0.05)
+
+    def test_gripper_repeats_a_late_command_and_raises_for_a_refused_one(self):
+        simulation = Simulation(GRIPPER_SCENE)
+        robot, set_gripper = Robot(simulation), simulation.set_gripper
+        # Tick 1 is closed, and tick -1 is invalid.
+        ticks = iter([1, 1, 0, 1, 0, -1])
+        with mock.patch.object(
+            simulation, "set_gripper", lambda is_closed: set_gripper(is_closed, next(ticks))
+        ):
+            self.assertTrue(robot.close_gripper())
+            robot.open_gripper()
+            self.assertIsNone(simulation.get_scoreboard()["players"][0]["held_body_id"])
+            self.assertRaisesRegex(TickarenaError, "^invalid_argument", robot.open_gripper)
+
+    def test_scheduled_command_precedes_an_unscheduled_one_of_its_tick(self):
+        simulation = Simulation(EMPTY_SCENE)
+        unscheduled = simulation.spawn_body("circle", 2, 0, radius=0.5)
+        tick = simulation.tick_info.tick + 1
+        scheduled = simulation.spawn_body("circle", 4, 0, radius=0.5, tick=tick)
+        self.assertEqual(unscheduled.result().id, scheduled.result().id + 1)
+
+    def test_move_cannot_be_scheduled(self):
+        outcome = Simulation(EMPTY_SCENE).move_rover(distance=1, tick=50).result()
+        self.assertEqual((outcome.status, outcome.code), ("refused", "invalid_argument"))
+
+    def test_command_cannot_be_cancelled(self):
+        simulation = Simulation(EMPTY_SCENE)
+        command = simulation.drive(1, 1)
+        self.assertFalse(command.cancel())
+        simulation.step()
+        self.assertEqual(command.result().status, "applied")
+
+    def test_copy_is_refused(self):
+        for copy_value in (copy.copy, copy.deepcopy, pickle.dumps):
+            self.assertRaisesRegex(TypeError, "Simulation", copy_value, Simulation(EMPTY_SCENE))
+
+    def test_error_survives_pickling(self):
+        error = pickle.loads(pickle.dumps(TickarenaError("conflict", "cause")))
+        self.assertEqual(
+            (error.code, error.message, str(error)), ("conflict", "cause", "conflict: cause")
+        )
+
+    def test_interrupt_at_any_point_loses_no_outcome(self):
+        simulation = Simulation(EMPTY_SCENE)
+        for event_index in itertools.count():
+            earlier_command = simulation.drive(1, 1)
+            if not run_with_interrupt(
+                lambda: (simulation.drive(2, 2), simulation.step()), event_index
+            ):
+                break
+            later_command = simulation.drive(0, 0)
+            simulation.step()
+            self.assertTrue(earlier_command.done() and later_command.done(), event_index)
+        self.assertGreater(event_index, 50)

@@ -22,7 +22,7 @@ from typing import Any, TypeVar
 from ._core import Core
 from ._http import KEY_OR_CLOCK_ERROR_CODES, TOKEN_ERROR_CODES, Link, request_join
 from ._socket import Socket
-from ._threads import CallbackFuture, CallbackThread, run_in_thread
+from ._threads import CallbackFuture, CallbackThread, SignalSafeFuture, run_in_thread
 from ._tick_waiters import TickWaiters
 from .types import CommandOutcome, TickarenaError, TickInfo
 
@@ -215,9 +215,7 @@ class Connection:
         return future
 
     def wait_for_input_deadline(self) -> "Future[None]":
-        future: Future[None] = Future()
-        # A running future cannot be cancelled before its result is set.
-        future.set_running_or_notify_cancel()
+        future: Future[None] = SignalSafeFuture()
         with self.get_lock():
             self._deadline_waiters.append(future)
             self._core.call("request_input_deadline", self._get_time_ms())

@@ -5,7 +5,7 @@ import importlib.util
 import weakref
 from array import array
 from ctypes import c_char_p, c_double, c_int, c_size_t, c_uint32, c_uint64, c_void_p
-from typing import Any
+from typing import Any, NoReturn
 
 from .types import TickarenaError
 
@@ -22,6 +22,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "poll": (c_double, [c_double]),
     "submit_command": (c_double, [c_double, c_char_p, c_double]),
     "take_event": (c_size_t, []),
+    "peek_event": (c_size_t, []),
     "get_status": (c_size_t, [c_double]),
     "enable_sensors": (c_size_t, [c_double, c_char_p, c_size_t]),
     "disable_sensors": (None, []),
@@ -92,6 +93,10 @@ class Core:
         self._output_owner: object = None
         # At exit, the connection's thread may still be using the handle.
         weakref.finalize(self, _FUNCTIONS["destroy"], self._handle).atexit = False
+
+    def __reduce__(self) -> NoReturn:
+        """A copy would share the handle, and use it after this object has destroyed it."""
+        raise TypeError("a native object of tickarena cannot be copied or pickled")
 
     def call(self, name: str, *values: object) -> Any:
         return _FUNCTIONS[name](self._handle, *values)

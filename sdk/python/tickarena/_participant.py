@@ -7,7 +7,7 @@ from concurrent.futures import Future
 from typing import Generic, TypeVar
 
 from ._connection import Connection
-from ._http import parse_json, retry_request, send_request
+from ._http import RETRYABLE_CODES, parse_json, retry_request, send_request
 from ._simulation_connection import SimulationConnection
 from ._world_view import QueryResult, WorldView
 from .types import (
@@ -29,6 +29,13 @@ _Outcome = TypeVar("_Outcome")
 # Long enough to bridge commands that are sent 10 times per second.
 _DEFAULT_DURATION_TICKS = 15
 _DETAILS_TIMEOUT_S = 15
+
+
+def is_inconclusive(outcome: CommandOutcome) -> bool:
+    """Returns True if an idempotent command with this outcome should be sent again."""
+    if outcome.status == "refused":
+        return outcome.code in RETRYABLE_CODES or outcome.code in ("suspended", "tick_closed")
+    return outcome.status in ("saved", "unresolved")
 
 
 def _format_field(name: str, value: object) -> str:

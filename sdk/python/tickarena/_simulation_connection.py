@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 from ._connection import parse_outcome, parse_tick_info
 from ._core import Core
 from ._http import Link
+from ._threads import SignalSafeFuture
 from .types import CommandOutcome, TickarenaError, TickInfo
 
 # No scheduled command can end a wait later than this.
@@ -19,7 +20,7 @@ _CALL_TICK_COUNT_MAX = 60
 _Value = TypeVar("_Value")
 
 
-class _SteppingFuture(Future[CommandOutcome]):
+class _SteppingFuture(SignalSafeFuture[CommandOutcome]):
     def __init__(self, connection: "SimulationConnection") -> None:
         super().__init__()
         self._connection = connection
@@ -27,6 +28,9 @@ class _SteppingFuture(Future[CommandOutcome]):
     def result(self, timeout: float | None = None) -> CommandOutcome:
         self._connection.step_until(self.done)
         return super().result()
+
+    def exception(self, timeout: float | None = None) -> None:
+        self.result()
 
 
 class SimulationConnection:
@@ -92,8 +96,8 @@ class SimulationConnection:
 
     def close(self) -> None:
         self._is_closed = True
-        while self._commands:
-            self._commands.popitem()[1].set_result(CommandOutcome("unresolved"))
+        for command_id in list(self._commands):
+            self._resolve_command(command_id, CommandOutcome("unresolved"))
 
     def wait_until_closed(self) -> None:
         """A simulation has no thread to wait for."""
@@ -126,8 +130,16 @@ class SimulationConnection:
         return self._tick_event
 
     def _dispatch_events(self) -> None:
-        # Each event of a simulation is the outcome of a command.
-        while self._commands and (event := self._core.call_for_bytes("take_event")):
+        # Each event of a simulation is the outcome of a command. It is removed last, so that a
+        # KeyboardInterrupt loses none.
+        while self._commands and (event := self._core.call_for_bytes("peek_event")):
             header, _, payload = event.partition(b"\n")
             fields = json.loads(header.decode())
-            self._commands.pop(fields["id"]).set_result(parse_outcome(fields, payload))
+            self._resolve_command(fields["id"], parse_outcome(fields, payload))
+            self._core.call("take_event")
+
+    def _resolve_command(self, command_id: int, outcome: CommandOutcome) -> None:
+        # A KeyboardInterrupt may have ended submit_command(), or an earlier call of this method.
+        if (future := self._commands.get(command_id)) and not future.done():
+            future.set_result(outcome)
+        self._commands.pop(command_id, None)

@@ -10,16 +10,54 @@ from typing import Any, TypeVar
 _Value = TypeVar("_Value")
 _WaitHook = Callable[[Future[Any], float | None], float | None]
 
+# After this time, another thread takes over the wait for a future's lock.
+_FUTURE_LOCK_TIMEOUT_S = 0.1
 
-def create_future() -> "Future[_Value]":
-    """Returns a future that cannot be cancelled."""
-    future: Future[_Value] = Future()
-    future.set_running_or_notify_cancel()
-    return future
+
+class SignalSafeFuture(Future[_Value]):
+    """Cannot be cancelled, and never blocks the thread that resolves it for long.
+
+    The methods of Future hold its lock in Python code. A signal handler that interrupts them keeps
+    that lock while it waits, and a KeyboardInterrupt can leave it locked.
+    """
+
+    # Members of Future.
+    _condition: threading.Condition
+    _state: str
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.set_running_or_notify_cancel()
+
+    # Programs poll these three, so they take no lock.
+
+    def done(self) -> bool:
+        return self._state == "FINISHED"
+
+    def running(self) -> bool:
+        return not self.done()
+
+    def cancelled(self) -> bool:
+        return False
+
+    def set_result(self, result: _Value) -> None:
+        self._run_with_lock(partial(super().set_result, result))
+
+    def set_exception(self, exception: BaseException | None) -> None:
+        self._run_with_lock(partial(super().set_exception, exception))
+
+    def _run_with_lock(self, resolve: Callable[[], None]) -> None:
+        if not self._condition.acquire(timeout=_FUTURE_LOCK_TIMEOUT_S):
+            threading.Thread(target=resolve, name="tickarena-task", daemon=True).start()
+            return
+        try:
+            resolve()
+        finally:
+            self._condition.release()
 
 
 def run_in_thread(function: Callable[[], _Value]) -> "Future[_Value]":
-    future: Future[_Value] = create_future()
+    future: Future[_Value] = SignalSafeFuture()
 
     def run_function() -> None:
         try:
@@ -62,8 +100,8 @@ class CallbackThread:
             callback()
 
 
-class CallbackFuture(Future[_Value]):
-    """Cannot be cancelled. The callbacks that wait for it run on `thread`.
+class CallbackFuture(SignalSafeFuture[_Value]):
+    """The callbacks that wait for it run on `thread`.
 
     `prepare_wait` gets the future and the timeout of each wait, and returns the remaining timeout.
     """
@@ -72,7 +110,6 @@ class CallbackFuture(Future[_Value]):
         super().__init__()
         self._callback_thread = thread
         self._prepare_wait = prepare_wait
-        self.set_running_or_notify_cancel()
 
     def result(self, timeout: float | None = None) -> _Value:
         return super().result(self._prepare_wait(self, timeout))

@@ -5,7 +5,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
 
-from ._threads import create_future
+from ._threads import SignalSafeFuture
 from .types import TickInfo
 
 _TICKS_PER_SECOND = 60
@@ -39,7 +39,7 @@ class TickWaiters:
 
     def add_waiter(self, tick_count: int) -> "Future[TickInfo]":
         target_tick = self.tick_info.tick + tick_count if self.tick_info.view_hash else 0
-        waiter = _Waiter(create_future(), target_tick)
+        waiter = _Waiter(SignalSafeFuture(), target_tick)
         self._waiters.append(waiter)
         return waiter.future
 

@@ -5,7 +5,7 @@ import math
 from abc import ABC, abstractmethod
 from array import array
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, TypeVar, cast, get_args
+from typing import Any, NoReturn, TypeVar, cast, get_args
 
 from .match_types import JsonObject
 from .types import (
@@ -58,6 +58,10 @@ def _read_joint(row: Sequence[float]) -> Joint:
 
 class WorldView(ABC):
     """Read access to the bodies and joints of one tick. Results are copies."""
+
+    def __reduce__(self) -> NoReturn:
+        """Even a shallow copy would share the native world."""
+        raise TypeError(f"{type(self).__name__} cannot be copied or pickled; create another one")
 
     def get_properties(self) -> ArenaProperties | None:
         row = self._run_query("get_properties")

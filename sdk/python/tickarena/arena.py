@@ -7,9 +7,9 @@ from concurrent.futures import Future
 from functools import partial
 
 from ._connection import Connection
-from ._http import RETRYABLE_CODES, parse_link, request_join, retry_request
+from ._http import parse_link, request_join, retry_request
 from ._identity import join_with_stored_identity
-from ._participant import Participant
+from ._participant import Participant, is_inconclusive
 from ._threads import run_in_thread
 from .types import CommandOutcome, SensorReading, TickarenaError, TickInfo
 
@@ -198,7 +198,7 @@ def _open_connection(
                 connection.close()
                 message = f"participant_id={connection.participant_id} got no rover"
                 raise TickarenaError(outcome.code, f"{message} at tick={outcome.tick}")
-            if not _is_inconclusive(outcome) or connection.run_query("get_body", 0):
+            if not is_inconclusive(outcome) or connection.run_query("get_body", 0):
                 break
             connection.wait_for_tick(30).result(deadline - time.monotonic())
         connection.wait_for_session(0)
@@ -209,9 +209,3 @@ def _open_connection(
         code = cause.code if cause and cause.code == "bad_certificate" else "timeout"
         raise TickarenaError(code, f"{message}: {cause.message}" if cause else message) from None
     return connection
-
-
-def _is_inconclusive(outcome: CommandOutcome) -> bool:
-    if outcome.status == "refused":
-        return outcome.code in RETRYABLE_CODES or outcome.code in ("suspended", "tick_closed")
-    return outcome.status in ("saved", "unresolved")

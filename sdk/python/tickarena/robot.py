@@ -3,6 +3,7 @@
 import math
 from typing import Any
 
+from ._participant import is_inconclusive
 from .arena import Arena
 from .simulation import Simulation
 from .types import TICKS_PER_SECOND, Body, TickarenaError
@@ -94,13 +95,11 @@ class Robot:
 
     def close_gripper(self) -> bool:
         """Returns whether the gripper holds a body."""
-        self._wait_for_steps(_COMMAND_INTERVAL_STEPS)
-        self._arena.set_gripper(True).result()
+        self._set_gripper(True)
         return bool(self._find_player().get("held_body_id"))
 
     def open_gripper(self) -> None:
-        self._wait_for_steps(_COMMAND_INTERVAL_STEPS)
-        self._arena.set_gripper(False).result()
+        self._set_gripper(False)
 
     def is_playing(self) -> bool:
         """Whether this rover plays in a running round. Always true in a scene without a match."""
@@ -127,6 +126,16 @@ class Robot:
             self._wait_for_steps(_COMMAND_INTERVAL_STEPS)
         return outcome.status == "applied"
 
+    def _set_gripper(self, is_closed: bool) -> None:
+        """Repeats the command until the world has carried it out or declined it."""
+        while True:
+            self._wait_for_steps(_COMMAND_INTERVAL_STEPS)
+            outcome = self._arena.set_gripper(is_closed).result()
+            if not is_inconclusive(outcome):
+                break
+        if outcome.status == "refused":
+            raise TickarenaError(outcome.code, outcome.message)
+
     def _find_player(self) -> dict[str, Any]:
         players = (self._arena.get_scoreboard() or {}).get("players", [])
         for player in players:
@@ -142,19 +151,23 @@ class Robot:
         return rover
 
     def _count_read(self) -> None:
+        self._refresh_drive()
         self._read_count += 1
         if self._read_count > _READ_COUNT_MAX:
             self._wait_for_steps(1)
+
+    def _refresh_drive(self) -> None:
+        if self._wheel_speeds and self._arena.step_count >= self._refresh_step_count:
+            self._refresh_step_count = self._arena.step_count + _REFRESH_INTERVAL_STEPS
+            self._arena.drive(*self._wheel_speeds, _DRIVE_DURATION_TICKS)
 
     def _wait_for_steps(self, step_count: int) -> None:
         """Keeps the wheels turning meanwhile."""
         self._credited_step_count = self._read_count = 0
         end_count = self._arena.step_count + step_count
         while (current_count := self._arena.step_count) < end_count:
+            self._refresh_drive()
             wake_count = end_count
             if self._wheel_speeds:
-                if current_count >= self._refresh_step_count:
-                    self._refresh_step_count = current_count + _REFRESH_INTERVAL_STEPS
-                    self._arena.drive(*self._wheel_speeds, _DRIVE_DURATION_TICKS)
                 wake_count = min(end_count, self._refresh_step_count)
             self._arena.wait_for_steps(wake_count - current_count)

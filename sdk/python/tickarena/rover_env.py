@@ -32,7 +32,10 @@ class RoverEnv(gymnasium.Env):  # type: ignore[misc]
         angles: Sequence[float] = _DEFAULT_ANGLES,
         range_max: float = 10,
         input_delay_ticks: int = 1,
+        render_mode: None = None,
     ) -> None:
+        if render_mode is not None:
+            raise ValueError(f"render_mode={render_mode} must be None; RoverEnv does not render")
         if not 1 <= step_tick_count <= 120 or not 0 < speed_max <= 10:
             raise ValueError(
                 f"step_tick_count={step_tick_count} must be from 1 to 120, and "
@@ -60,7 +63,11 @@ class RoverEnv(gymnasium.Env):  # type: ignore[misc]
         return self._read_observation(), {}
 
     def step(self, action: Sequence[float]) -> tuple[Any, float, bool, bool, dict[str, Any]]:
-        """An episode terminates when the player finishes or is eliminated, or the round ends."""
+        """The round's time limit truncates an episode. It terminates when the player finishes or
+        is eliminated, or when a rule ends the round.
+        """
+        if any(math.isnan(value) for value in action):
+            raise ValueError(f"action={action} must not contain NaN")
         left, right = (self._speed_max * max(-1.0, min(1.0, float(value))) for value in action[:2])
         self.simulation.drive(left, right, self._step_tick_count)
         if self._has_gripper and (action[2] > 0) != bool(self._player["held_body_id"]):
@@ -68,7 +75,13 @@ class RoverEnv(gymnasium.Env):  # type: ignore[misc]
         self.simulation.step(self._step_tick_count)
         previous_score, self._player = self._player["score"], self._read_player()
         reward = float(self._player["score"] - previous_score)
-        return self._read_observation(), reward, self._player["is_done"], False, {}
+        is_truncated = (
+            self._player["is_done"]
+            and self._player["status"] == "playing"
+            and (self.simulation.get_clock() or {}).get("remaining_s") == 0
+        )
+        is_terminated = self._player["is_done"] and not is_truncated
+        return self._read_observation(), reward, is_terminated, is_truncated, {}
 
     def close(self) -> None:
         self.simulation.close()
@@ -95,4 +108,4 @@ class RoverEnv(gymnasium.Env):  # type: ignore[misc]
         )
 
 
-gymnasium.register("tickarena/Rover-v0", entry_point=RoverEnv)
+gymnasium.register("tickarena/Rover-v0", entry_point=f"{__name__}:RoverEnv")

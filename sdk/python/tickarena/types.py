@@ -18,6 +18,10 @@ class TickarenaError(Exception):
         self.code = code
         self.message = message
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """A process pool pickles the error, which by default passes only the text to __init__."""
+        return type(self), (self.code, self.message), self.__dict__
+
 
 class Vector(NamedTuple):
     x: float

@@ -554,7 +554,10 @@ export class Arena extends WorldView {
 
   /** A closed client stays connected until each of its commands is saved or refused. */
   private disconnectIfSettled(): void {
-    if (this.closure && [...this.commands.values()].every(({ savedTick }) => savedTick)) {
+    if (
+      this.closure &&
+      [...this.commands.values()].every(({ savedTick }) => savedTick !== undefined)
+    ) {
       this.disconnect();
     }
   }

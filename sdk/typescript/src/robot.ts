@@ -1,6 +1,12 @@
 // Shared by the SDK and the web app's program worker, where Python and blocks call it too.
 import type { Arena } from "./arena.js";
-import { type MoveOptions, TickarenaError, TICKS_PER_SECOND } from "./types.js";
+import { isInconclusive } from "./retry_rules.js";
+import {
+  type CommandOutcome,
+  type MoveOptions,
+  TickarenaError,
+  TICKS_PER_SECOND,
+} from "./types.js";
 import { checkNumber } from "./waits.js";
 
 /** By the bits red, green and blue, each set if that channel is at least half of its maximum. */
@@ -165,14 +171,12 @@ export class Robot {
 
   /** Returns whether the gripper holds a body. */
   async closeGripper(): Promise<boolean> {
-    await this.waitForSteps(COMMAND_INTERVAL_STEPS);
-    await this.arena.setGripper(true);
+    await this.setGripper(true);
     return Boolean(this.sensors.findPlayer()?.heldBodyId);
   }
 
-  async openGripper(): Promise<void> {
-    await this.waitForSteps(COMMAND_INTERVAL_STEPS);
-    await this.arena.setGripper(false);
+  openGripper(): Promise<void> {
+    return this.setGripper(false);
   }
 
   /** Whether this rover plays in a running round. Always true in a scene without a match. */
@@ -200,11 +204,32 @@ export class Robot {
     return outcome.status === "applied";
   }
 
+  /** Repeats the command until the world has carried it out or declined it. */
+  private async setGripper(isClosed: boolean): Promise<void> {
+    let outcome: CommandOutcome;
+    do {
+      await this.waitForSteps(COMMAND_INTERVAL_STEPS);
+      outcome = await this.arena.setGripper(isClosed);
+    } while (isInconclusive(outcome));
+    if (outcome.status === "refused") {
+      throw new TickarenaError(outcome.code, outcome.message);
+    }
+  }
+
   private async readSensor<Value>(read: () => Value): Promise<Value> {
+    this.refreshDrive();
     if (++this.readCount > READ_COUNT_MAX) {
       await this.waitForSteps(1);
     }
     return read();
+  }
+
+  private refreshDrive(): void {
+    const { arena } = this;
+    if (this.wheelSpeeds && arena.stepCount >= this.sentStepCount + REFRESH_INTERVAL_STEPS) {
+      this.sentStepCount = arena.stepCount;
+      void arena.drive({ ...this.wheelSpeeds, durationTicks: DRIVE_DURATION_TICKS });
+    }
   }
 
   /** Keeps the wheels turning meanwhile. */
@@ -212,10 +237,7 @@ export class Robot {
     const { arena } = this;
     this.creditedStepCount = this.readCount = 0;
     for (const endCount = arena.stepCount + stepCount; arena.stepCount < endCount;) {
-      if (this.wheelSpeeds && arena.stepCount >= this.sentStepCount + REFRESH_INTERVAL_STEPS) {
-        this.sentStepCount = arena.stepCount;
-        void arena.drive({ ...this.wheelSpeeds, durationTicks: DRIVE_DURATION_TICKS });
-      }
+      this.refreshDrive();
       const refreshCount = this.wheelSpeeds
         ? this.sentStepCount + REFRESH_INTERVAL_STEPS
         : Infinity;

@@ -89,6 +89,10 @@ size_t tickarena_take_event(TickarenaHandle* client) {
   return get_participant(client).take_event();
 }
 
+size_t tickarena_peek_event(TickarenaHandle* client) {
+  return get_participant(client).peek_event();
+}
+
 size_t tickarena_get_status(TickarenaHandle* client, double now) {
   return get_client(client).output_text(
       Bytes(get_status_name(get_client(client).get_view_session().get_status(to_instant(now)))));

@@ -58,12 +58,14 @@ TICKARENA_EXPORT double tickarena_submit_command(TickarenaHandle* client, double
 ///     deadline      (see tickarena_request_input_deadline())
 ///     participant   participantId
 ///     pending       id
-///     acknowledged  id, tick
+///     acknowledged  id, tick; which is 0 for a move, since only a part of that is saved
 ///     applied       id, tick, and status and value if the frame of the tick arrived
 ///     unresolved    id (the command's log generation has ended)
 ///     refused       id, code; payload: message
 ///     failed        code; payload: message (a session stopped)
 TICKARENA_EXPORT size_t tickarena_take_event(TickarenaHandle* client);
+/// As tickarena_take_event(), but keeps the event, for a host that an exception can interrupt.
+TICKARENA_EXPORT size_t tickarena_peek_event(TickarenaHandle* client);
 
 /// The name of the view's status at `now`.
 TICKARENA_EXPORT size_t tickarena_get_status(TickarenaHandle* client, double now);

@@ -94,6 +94,7 @@ void BoundClient::on_view_update(const client::ViewUpdate& update) {
   if (std::exchange(generation_, update.generation) != update.generation) {
     end_motion("interrupted");
   }
+  add_motion_view();
 }
 
 void BoundClient::on_view_status(client::ViewStatus /*status*/) {

@@ -34,10 +34,15 @@ Result<void> BoundParticipant::start_command(Instant now, std::string_view text,
   }
   if (const std::optional<Result<MotionRequest>> request = parse_motion(text)) {
     TICKARENA_RETURN_IF_ERROR(*request);
+    if (target_tick != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a move starts at once, and cannot be scheduled for tick={}", target_tick);
+    }
     end_motion("interrupted");
     motion_.emplace(**request);
     motion_host_id_ = last_host_id_;
     ++last_drive_id_;
+    has_motion_sensor_ = true;
     if (!has_host_sensor_) {
       apply_sensor(make_motion_sensor());
     }
@@ -77,19 +82,29 @@ std::optional<view::Pose> BoundParticipant::find_sensed_pose() {
                           : std::nullopt;
 }
 
-void BoundParticipant::update_motion(Instant now) {
+void BoundParticipant::add_motion_view() {
   const view::View* view = motion_ ? find_view() : nullptr;
-  if (!motion_ || view == nullptr) {
-    return;
+  if (motion_ && view != nullptr) {
+    const std::optional<view::Pose> pose = view->find_pose(find_rover(*view));
+    motion_tick_ = view->get_header().tick;
+    motion_->add_view(motion_tick_, view->get_step_count(),
+                      pose ? std::optional(pose->angle) : std::nullopt);
   }
-  motion_tick_ = view->get_header().tick;
-  if (const auto drive =
-          motion_->update_motion(motion_tick_, view->get_step_count(), find_rover_state())) {
-    if (const Result<void> result = send_command(now, ++last_drive_id_, *drive, {}); !result) {
-      report_refusal(last_drive_id_, result.error());
+}
+
+void BoundParticipant::update_motion(Instant now) {
+  add_motion_view();
+  if (motion_ && find_view() != nullptr) {
+    if (const auto drive = motion_->update_motion(find_rover_state())) {
+      if (const Result<void> result = send_command(now, ++last_drive_id_, *drive, {}); !result) {
+        report_refusal(last_drive_id_, result.error());
+      }
+    } else if (const auto status = motion_->get_end_status()) {
+      end_motion(*status);
     }
-  } else if (const auto status = motion_->get_end_status()) {
-    end_motion(*status);
+  }
+  if (!motion_ && std::exchange(has_motion_sensor_, false) && !has_host_sensor_) {
+    apply_sensor(std::nullopt);
   }
 }
 
@@ -108,10 +123,11 @@ void BoundParticipant::report_pending(uint64_t id) {
 }
 
 void BoundParticipant::report_acknowledged(uint64_t id, Tick tick) {
-  // A host that closes waits only until each command is acknowledged, so it abandons a motion.
-  if (id < kFirstDriveId || is_motion_drive(id)) {
-    add_event("acknowledged", fmt::format(R"(,"id":{},"tick":{})",
-                                          id < kFirstDriveId ? id : motion_host_id_, tick));
+  if (id < kFirstDriveId) {
+    add_event("acknowledged", fmt::format(R"(,"id":{},"tick":{})", id, tick));
+  } else if (is_motion_drive(id)) {
+    // A host that closes waits only until each command is acknowledged, so it abandons a motion.
+    add_event("acknowledged", fmt::format(R"(,"id":{},"tick":0)", motion_host_id_));
   }
 }
 

@@ -15,7 +15,8 @@ class BoundParticipant : public Handle {
  public:
   /// Returns the id that the command's events carry. A motion is one command for the host.
   uint64_t submit_command(Instant now, std::string_view text, double target_tick);
-  /// Outputs the oldest event and returns its size, or 0.
+  /// These output the oldest event and return its size, or 0. The second also removes it.
+  size_t peek_event() { return events_.empty() ? 0 : output_text(events_.front()); }
   size_t take_event();
 
   [[nodiscard]] virtual bool can_send_commands() = 0;
@@ -34,7 +35,9 @@ class BoundParticipant : public Handle {
   virtual void apply_sensor(std::optional<protocol::SensorSettings> settings) = 0;
   [[nodiscard]] virtual const protocol::RoverState* find_rover_state() = 0;
 
-  /// Follows each new view, reading or outcome. May call send_command().
+  /// Follows every view that update_motion() may not see.
+  void add_motion_view();
+  /// Follows each new view, reading or outcome. May call send_command() and apply_sensor().
   void update_motion(Instant now);
   /// Ends the running motion, if any, with the outcome `status`.
   void end_motion(std::string_view status);
@@ -61,6 +64,8 @@ class BoundParticipant : public Handle {
   uint64_t last_host_id_ = 0;
   uint64_t last_drive_id_ = kFirstDriveId;
   bool has_host_sensor_ = false;
+  /// From a motion's start until update_motion() finds none.
+  bool has_motion_sensor_ = false;
   std::optional<RoverMotion> motion_;
   uint64_t motion_host_id_ = 0;
   /// Of the last view that `motion_` has seen.

@@ -70,7 +70,7 @@ Result<void> BoundSimulation::load_scene(ByteView scene, double delay_ticks, boo
 
 void BoundSimulation::reset_world() {
   end_motion("interrupted");
-  for (const auto& [tick, command] : std::exchange(commands_, {})) {
+  for (const auto& [position, command] : std::exchange(commands_, {})) {
     report_refusal(command.id, {ErrorCode::kTickClosed, "the simulation was reset"});
   }
   producer_ = std::make_unique<FrameProducer>(*initial_producer_);
@@ -82,7 +82,7 @@ void BoundSimulation::reset_world() {
 
 void BoundSimulation::run_tick() {
   const Tick tick = producer_->get_world().get_tick().next();
-  const auto end = commands_.upper_bound(tick);
+  const auto end = commands_.upper_bound({tick, true});
   std::vector<world::TickCommand> tick_commands;
   for (auto entry = commands_.begin(); entry != end; ++entry) {
     tick_commands.push_back({kParticipantId, entry->second.is_teacher, entry->second.data});
@@ -133,7 +133,7 @@ Result<void> BoundSimulation::send_command(Instant /*now*/, uint64_t id,
                       kQueuedCommandCountMax);
   }
   commands_.emplace(
-      std::max(target_tick, earliest_tick),
+      std::pair(std::max(target_tick, earliest_tick), target_tick == Tick{}),
       QueuedCommand{id, world::requires_teacher(command), world::encode_command(command)});
   return {};
 }

@@ -50,8 +50,9 @@ class BoundSimulation final : public BoundParticipant {
   LogGeneration generation_;
   bool is_after_reset_ = true;
   client::StepCounter step_counter_;
-  /// Commands of one tick are in the order of their submission.
-  std::multimap<Tick, QueuedCommand> commands_;
+  /// By tick, and by whether they are unscheduled: as in a live arena, a tick's scheduled commands
+  /// come first. Equal ones are in the order of their submission.
+  std::multimap<std::pair<Tick, bool>, QueuedCommand> commands_;
   Bytes frame_;
   std::optional<protocol::SensorSettings> sensor_;
   /// Computed on demand, once per tick.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/time.hpp"
 #include "simulation/formats/units.hpp"
@@ -14,80 +15,180 @@ using physics::kRadiansPerTurn;
 using physics::to_double;
 
 constexpr double kStepS = 1.0 / kTicksPerSecond;
+constexpr double kDegree = kRadiansPerTurn / 360;
 constexpr double kHalfTrackM = to_double(world::kRoverDefinition.shape.half_extents.y);
 /// 20 commands per second, of the 30 that a participant may send.
 constexpr uint64_t kPeriodTicksMin = 3;
+/// A longer delay is expected again only once two commands in a row have had it.
+constexpr uint64_t kUsualDelayTicksMax = 30;
+/// No command that is delayed by more than 2.5 s is applied; a view's delay adds to that.
+constexpr uint64_t kDelayTicksMax = 300;
 /// A command aims to cover the remainder in this many periods, so one late period is harmless.
 constexpr double kHorizonPeriodCount = 1.6;
-/// A third of the wheels' traction.
-constexpr double kDecelerationMax = 8;
-/// A rover whose client disappears stops driving after this time.
-constexpr double kDurationTicksMax = 60;
+/// The wheels' traction in m/s², of which a motion plans to use a third for braking.
+constexpr double kAccelerationMax = 24;
+/// A rover whose client disappears stops driving after this time, unless periods are longer.
+constexpr double kDurationTicks = 60;
+/// The steps of a drive's speed that a rover coasts on the default floor.
+constexpr double kCoastStepCount = 30;
 /// Without readings, a repeated brake reveals whether the rover still exists.
 constexpr uint64_t kReadingTimeoutTicks = 30;
+/// A reading is this close to the view that counts its revolutions.
+constexpr uint64_t kReadingLeadTicksMax = 6;
+/// A rover that something else keeps turning starts its drive after this many steps.
+constexpr uint64_t kSettlingStepCountMax = 45;
 constexpr uint64_t kStalledStepCountMax = 45;
-/// Ends a motion that other bodies keep disturbing: this time plus thrice its nominal duration.
+/// In m/s at the wheels. The floor with the highest damping permits 0.83.
+constexpr double kFloorSpeedMin = 0.8;
+/// Ends a motion that other bodies keep disturbing: this time, kTimeoutPeriodCount periods, and
+/// thrice its duration on the slowest floor.
 constexpr double kTimeoutBaseS = 10;
+constexpr double kTimeoutPeriodCount = 30;
 /// A rover that moves faster was returned to its start.
 constexpr double kStepLengthMaxM = 0.3;
+/// So was one whose wheels move this much further in a step than their speeds explain.
+constexpr double kStepDeviationMaxM = 0.05;
+/// A rover that has left its line by more than the dead band heads for a point of the line that is
+/// at least this distance and this many periods ahead.
+constexpr double kLineDeadBandM = 0.001;
+constexpr double kLookaheadMinM = 0.25;
+constexpr double kLookaheadPeriodCount = 3;
+constexpr double kSteeringAngleMax = 0.3;
+constexpr double kSteeringRateMax = 1;
 
-double get_rotation(const protocol::RoverState& from, const protocol::RoverState& to) {
-  return std::remainder(physics::to_radians(to.angle - from.angle), kRadiansPerTurn);
+/// Returns whether a rover can have driven, or been pushed, from `from` to `to`.
+bool is_continuous(const protocol::RoverState& from, const protocol::RoverState& to) {
+  const auto tick_count = static_cast<double>(to.tick.value - from.tick.value);
+  const double length =
+      std::hypot(to_double(to.x) - to_double(from.x), to_double(to.y) - to_double(from.y));
+  const double rotation =
+      std::remainder(physics::to_radians(to.angle - from.angle), kRadiansPerTurn);
+  const auto get_speed = [](const protocol::RoverState& state) {
+    return std::hypot(to_double(state.velocity_x), to_double(state.velocity_y));
+  };
+  const double turn_rate = std::max(std::abs(to_double(from.angular_velocity)),
+                                    std::abs(to_double(to.angular_velocity)));
+  const double deviation = std::max(length - std::max(get_speed(from), get_speed(to)) * kStepS,
+                                    (std::abs(rotation) - turn_rate * kStepS) * kHalfTrackM);
+  return to.rover_id == from.rover_id && length <= kStepLengthMaxM * tick_count &&
+         (tick_count > 1 || deviation <= kStepDeviationMaxM);
+}
+
+/// Returns the way covered in `duration_s` while `velocity` approaches `target_velocity`.
+double predict_travel(double velocity, double target_velocity, double acceleration,
+                      double duration_s) {
+  const double change = target_velocity - velocity;
+  const double ramp_s = std::min(duration_s, std::abs(change) / acceleration);
+  return velocity * duration_s +
+         std::copysign(acceleration * ramp_s * (duration_s - ramp_s / 2), change);
+}
+
+double compute_speed(double remainder, double speed_max, double acceleration, double period_s) {
+  return std::copysign(std::min({speed_max, std::abs(remainder) / (kHorizonPeriodCount * period_s),
+                                 std::sqrt(2 * acceleration / 3 * std::abs(remainder))}),
+                       remainder);
 }
 
 }  // namespace
 
-std::optional<world::DriveCommand> RoverMotion::update_motion(Tick tick, uint64_t step_count,
-                                                              const protocol::RoverState* reading) {
-  step_count_ = step_count;
+void RoverMotion::add_view(Tick tick, uint64_t step_count, std::optional<uint32_t> rover_angle) {
+  const Tick previous_tick = std::exchange(tick_, tick);
+  const uint64_t new_step_count = step_count - std::exchange(step_count_, step_count);
+  if (!rover_angle) {
+    return;
+  }
+  const double previous_heading = view_heading_.value_or(0);
+  const double rotation =
+      std::remainder(physics::to_radians(*rover_angle) - previous_heading, kRadiansPerTurn);
+  view_heading_ = previous_heading + rotation;
+  if (target_ && new_step_count > 1) {
+    gap_ = {previous_tick, tick, new_step_count, rotation};
+    estimate_gap(0);
+  }
+}
+
+void RoverMotion::estimate_gap(double earlier_rotation) {
+  // The steps before the drive was applied are negative if that preceded the gap.
+  const double start_step_count =
+      static_cast<double>(applied_drive_.applied_tick.value_or(gap_.start_tick).value) -
+      static_cast<double>(gap_.start_tick.value);
+  const double step_count =
+      std::min(static_cast<double>(gap_.step_count),
+               start_step_count + applied_drive_.duration_ticks + kCoastStepCount) -
+      std::max(start_step_count, 0.0);
+  const double expected_rotation =
+      earlier_rotation + applied_drive_.speeds.turn * kStepS * std::max(step_count, 0.0);
+  const double correction =
+      kRadiansPerTurn * std::round((expected_rotation - gap_.rotation) / kRadiansPerTurn);
+  gap_.rotation += correction;
+  view_heading_ = view_heading_.value_or(0) + correction;
+}
+
+std::optional<world::DriveCommand> RoverMotion::update_motion(const protocol::RoverState* reading) {
   if (!drive_) {
-    return make_drive(tick, 0, 0);
+    return make_drive({});
+  }
+  if (reading != nullptr &&
+      (!view_heading_ || reading->tick.value > tick_.value + kReadingLeadTicksMax)) {
+    reading = nullptr;
   }
   const bool shows_drive =
       reading != nullptr && drive_->applied_tick && reading->tick >= *drive_->applied_tick;
-  if (shows_drive && !start_) {
-    start_ = reading_ = *reading;
-    reading_step_count_ = step_count;
-    if (request_.is_heading) {
-      request_.amount =
-          std::remainder(request_.amount - physics::to_radians(reading->angle), kRadiansPerTurn);
-    }
-    add_reading(*reading, 0);
-  } else if (start_ && reading != nullptr && reading->tick > reading_.tick) {
-    add_reading(*reading, step_count - reading_step_count_);
-    reading_step_count_ = step_count;
+  if (shows_drive && !target_) {
+    choose_target(*reading);
+  } else if (target_ && reading != nullptr && reading->tick >= reading_.tick) {
+    add_reading(*reading);
   }
-  const uint64_t period_ticks = std::max(kPeriodTicksMin, delay_ticks_);
-  const bool is_due =
-      tick.value >= drive_->sent_tick.value + period_ticks && step_count != drive_->sent_step_count;
+  const bool is_due = tick_.value >= drive_->sent_tick.value + kPeriodTicksMin &&
+                      step_count_ != drive_->sent_step_count;
   if (end_status_ || drive_->is_in_flight || !is_due) {
     return std::nullopt;
   }
-  if (!shows_drive && (drive_->applied_tick || !start_ || reading == nullptr)) {
-    return tick.value >= drive_->sent_tick.value + kReadingTimeoutTicks
-               ? std::optional(make_drive(tick, 0, 0))
-               : std::nullopt;
+  if (!shows_drive && (drive_->applied_tick || !target_ || reading == nullptr)) {
+    const Tick last_tick = drive_->applied_tick.value_or(drive_->sent_tick);
+    return tick_.value >= last_tick.value + kReadingTimeoutTicks ? std::optional(make_drive({}))
+                                                                 : std::nullopt;
   }
-  const double period_s = static_cast<double>(period_ticks) * kStepS;
+  const bool is_driven =
+      shows_drive && reading->tick.value < drive_->applied_tick->value + drive_->duration_ticks;
   if (shows_drive) {
-    detect_obstacle(*drive_, period_ticks);
+    detect_obstacle(*drive_);
   }
-  const bool is_braked = shows_drive && drive_->speed == 0;
-  const bool has_arrived = std::abs(request_.amount - progress_) <= 2 * get_tolerance() &&
-                           std::abs(velocity_) * kStepS <= get_tolerance() / 4;
-  if (is_braked && (has_arrived || is_blocked_)) {
-    end_status_ = has_arrived ? "ok" : "blocked";
-    return std::nullopt;
+  if (!target_) {
+    return make_drive({});
   }
-  return make_drive(tick, is_blocked_ ? 0 : compute_speed(period_s), period_s);
+  const Speeds speeds =
+      is_blocked_ ? Speeds{}
+                  : compute_speeds(is_driven ? drive_->speeds
+                                             : Speeds{state_.velocity_x, state_.angular_velocity});
+  if (shows_drive && drive_->speeds == Speeds{}) {
+    if (is_at_rest() && is_at_target()) {
+      end_status_ = "ok";
+    } else if (is_blocked_ || (is_at_rest() && speeds == Speeds{})) {
+      // In the second case the rover was pushed off its line, which its wheels cannot undo here.
+      end_status_ = "blocked";
+    }
+  }
+  return end_status_ ? std::nullopt : std::optional(make_drive(speeds));
 }
 
 void RoverMotion::on_drive_applied(Tick tick) {
   if (drive_) {
     drive_->is_in_flight = false;
     drive_->applied_tick = tick;
+    const Drive previous_drive = std::exchange(applied_drive_, *drive_);
+    if (gap_.start_tick < tick && tick <= gap_.end_tick) {
+      const auto step_count = static_cast<double>(tick.value - gap_.start_tick.value);
+      estimate_gap(previous_drive.speeds.turn * kStepS *
+                   std::min(step_count, previous_drive.duration_ticks + kCoastStepCount));
+    }
+    const uint64_t delay_ticks =
+        std::clamp<uint64_t>(tick.value - drive_->sent_tick.value, 1, kDelayTicksMax);
+    const uint64_t previous_ticks = std::exchange(measured_delay_ticks_, delay_ticks);
     // One long delay, such as a failover, must not slow the next command by as much.
-    delay_ticks_ = std::clamp<uint64_t>(tick.value - drive_->sent_tick.value, 1, 30);
+    delay_ticks_ = previous_ticks == 0
+                       ? delay_ticks
+                       : std::min(delay_ticks, std::max(kUsualDelayTicksMax, previous_ticks));
   }
 }
 
@@ -97,87 +198,168 @@ void RoverMotion::on_drive_refused() {
   }
 }
 
-void RoverMotion::add_reading(const protocol::RoverState& reading, uint64_t new_step_count) {
-  const protocol::RoverState start = start_.value_or(reading);
-  const auto tick_count = static_cast<double>(reading.tick.value - reading_.tick.value);
-  const double step_length = std::hypot(to_double(reading.x) - to_double(reading_.x),
-                                        to_double(reading.y) - to_double(reading_.y));
-  if (reading.rover_id != start.rover_id || step_length > kStepLengthMaxM * tick_count) {
+void RoverMotion::choose_target(const protocol::RoverState& reading) {
+  const double heading = get_heading(reading);
+  const double lateral_velocity = to_double(reading.velocity_y) * std::cos(heading) -
+                                  to_double(reading.velocity_x) * std::sin(heading);
+  const bool is_straight =
+      std::abs(lateral_velocity) * kStepS <= get_distance_tolerance() / 4 &&
+      std::abs(to_double(reading.angular_velocity)) * kStepS <= get_angle_tolerance() / 4;
+  if (!request_.is_turn && !is_straight && driven_step_count_ <= kSettlingStepCountMax) {
+    return;
+  }
+  if (request_.is_heading) {
+    request_.amount = std::remainder(request_.amount - heading, kRadiansPerTurn);
+  }
+  const double distance = request_.is_turn ? 0 : request_.amount;
+  target_ = {.x = to_double(reading.x) + distance * std::cos(heading),
+             .y = to_double(reading.y) + distance * std::sin(heading),
+             .angle = heading + (request_.is_turn ? request_.amount : 0)};
+  reading_ = reading;
+  add_reading(reading);
+}
+
+void RoverMotion::add_reading(const protocol::RoverState& reading) {
+  if (!is_continuous(std::exchange(reading_, reading), reading)) {
     end_status_ = "interrupted";
     return;
   }
-  if (request_.is_turn) {
-    // Across lost readings, the rover may have turned by more than half a turn.
-    const double expected_rotation =
-        velocity_ * kStepS * std::min(static_cast<double>(new_step_count), kDurationTicksMax / 2);
-    progress_ +=
-        expected_rotation +
-        std::remainder(get_rotation(reading_, reading) - expected_rotation, kRadiansPerTurn);
-    velocity_ = to_double(reading.angular_velocity);
-  } else {
-    const double heading = physics::to_radians(start.angle);
-    const auto project = [&](double x, double y) {
-      return x * std::cos(heading) + y * std::sin(heading);
-    };
-    progress_ = project(to_double(reading.x) - to_double(start.x),
-                        to_double(reading.y) - to_double(start.y));
-    velocity_ = project(to_double(reading.velocity_x), to_double(reading.velocity_y));
-  }
-  reading_ = reading;
+  const Pose target = target_.value_or(Pose{});
+  const auto rotate = [&](double x, double y) {
+    // A turn has no target position.
+    return request_.is_turn ? std::pair(0.0, 0.0)
+                            : std::pair(x * std::cos(target.angle) + y * std::sin(target.angle),
+                                        y * std::cos(target.angle) - x * std::sin(target.angle));
+  };
+  const auto [x, y] = rotate(to_double(reading.x) - target.x, to_double(reading.y) - target.y);
+  const auto [velocity_x, velocity_y] =
+      rotate(to_double(reading.velocity_x), to_double(reading.velocity_y));
+  state_ = {.x = x,
+            .y = y,
+            .angle = get_heading(reading) - target.angle,
+            .velocity_x = velocity_x,
+            .velocity_y = velocity_y,
+            .angular_velocity = to_double(reading.angular_velocity)};
 }
 
-void RoverMotion::detect_obstacle(const Drive& drive, uint64_t period_ticks) {
-  // In an outage the command expires, so the rover's velocity says nothing about obstacles.
-  if (step_count_ - drive.sent_step_count >= delay_ticks_ + drive.duration_ticks) {
-    return;
+void RoverMotion::detect_obstacle(const Drive& drive) {
+  const uint64_t period_ticks = get_period_ticks();
+  const uint64_t elapsed_step_count = step_count_ - drive.sent_step_count;
+  // An outage counts as two periods.
+  const uint64_t step_count = std::min(elapsed_step_count, 2 * period_ticks);
+  driven_step_count_ += step_count;
+  if (elapsed_step_count > step_count) {
+    coasted_amount_ =
+        std::max(coasted_amount_, std::abs(request_.is_turn ? state_.angle : state_.x));
   }
-  const bool is_stalled = drive.speed != 0 && velocity_ / drive.speed < 0.1;
-  stalled_step_count_ = is_stalled ? stalled_step_count_ + period_ticks : 0;
-  driven_step_count_ += period_ticks;
-  const double timeout_s = kTimeoutBaseS + 3 * std::abs(request_.amount) / request_.speed;
-  is_blocked_ = is_blocked_ || stalled_step_count_ > kStalledStepCountMax ||
+  // The velocity after the command has expired says nothing about obstacles.
+  if (elapsed_step_count < measured_delay_ticks_ + drive.duration_ticks) {
+    const bool is_turning = drive.speeds.forward == 0;
+    const double speed = is_turning ? drive.speeds.turn * kHalfTrackM : drive.speeds.forward;
+    const double velocity = is_turning ? state_.angular_velocity * kHalfTrackM : state_.velocity_x;
+    const bool is_stalled =
+        speed != 0 && velocity / std::clamp(speed, -2 * kFloorSpeedMin, 2 * kFloorSpeedMin) < 0.1;
+    stalled_step_count_ = is_stalled ? stalled_step_count_ + step_count : 0;
+  }
+  const double speed_limit = kFloorSpeedMin / (request_.is_turn ? kHalfTrackM : 1);
+  const double timeout_s =
+      kTimeoutBaseS + kTimeoutPeriodCount * static_cast<double>(period_ticks) * kStepS +
+      3 * (std::abs(request_.amount) + coasted_amount_) / std::min(request_.speed, speed_limit);
+  // A single reading may show a rover that is still reversing.
+  is_blocked_ = is_blocked_ ||
+                stalled_step_count_ > std::max(kStalledStepCountMax, 4 * period_ticks) ||
                 static_cast<double>(driven_step_count_) * kStepS > timeout_s;
 }
 
-double RoverMotion::compute_speed(double period_s) const {
-  // The present velocity continues until the next command is applied.
-  const double remainder =
-      request_.amount - progress_ - velocity_ * kStepS * static_cast<double>(delay_ticks_ - 1);
-  if (std::abs(remainder) <= get_tolerance()) {
-    return 0;
-  }
-  const double deceleration = kDecelerationMax / (request_.is_turn ? kHalfTrackM : 1);
-  return std::copysign(
-      std::min({request_.speed, std::abs(remainder) / (kHorizonPeriodCount * period_s),
-                std::sqrt(2 * deceleration * std::abs(remainder))}),
-      remainder);
+bool RoverMotion::is_at_rest() const {
+  return std::hypot(state_.velocity_x, state_.velocity_y) * kStepS <=
+             get_distance_tolerance() / 4 &&
+         std::abs(state_.angular_velocity) * kStepS <= get_angle_tolerance() / 4;
 }
 
-double RoverMotion::get_tolerance() const {
-  constexpr double kDegree = kRadiansPerTurn / 360;
-  const double tolerance = 0.004 * std::abs(request_.amount);
-  return request_.is_turn ? std::clamp(tolerance, 0.01 * kDegree, 0.1 * kDegree)
-                          : std::clamp(tolerance, 0.0001, 0.003);
+bool RoverMotion::is_at_target() const {
+  // Twice the tolerances are promised, also after the rover's last creep.
+  constexpr double kToleranceFactor = 1.75;
+  return std::hypot(state_.x, state_.y) <= kToleranceFactor * get_distance_tolerance() &&
+         std::abs(state_.angle) <= kToleranceFactor * get_angle_tolerance();
 }
 
-world::DriveCommand RoverMotion::make_drive(Tick tick, double speed, double period_s) {
-  double duration_ticks = kDurationTicksMax;
-  double turn_rate = request_.is_turn ? speed : 0;
-  if (speed != 0) {
-    // If no further command arrives, the drive expires near the target.
-    const double remaining_s = std::abs((request_.amount - progress_) / speed);
-    duration_ticks = std::min(std::max(remaining_s, 2 * period_s) / kStepS, kDurationTicksMax);
-    if (!request_.is_turn && start_) {
-      turn_rate = std::clamp(get_rotation(reading_, *start_) / (4 * period_s), -1.0, 1.0);
+RoverMotion::Speeds RoverMotion::compute_speeds(const Speeds& present_speeds) const {
+  constexpr double kAngularAccelerationMax = kAccelerationMax / kHalfTrackM;
+  const double period_s = static_cast<double>(get_period_ticks()) * kStepS;
+  const double delay_s = static_cast<double>(delay_ticks_ - 1) * kStepS;
+  const double travel =
+      predict_travel(state_.velocity_x, present_speeds.forward, kAccelerationMax, delay_s);
+  const double rotation = predict_travel(state_.angular_velocity, present_speeds.turn,
+                                         kAngularAccelerationMax, delay_s);
+  Speeds speeds;
+  double steering_angle = 0;
+  if (const double remainder = -state_.x - travel; std::abs(remainder) > get_distance_tolerance()) {
+    speeds.forward = compute_speed(remainder, request_.speed, kAccelerationMax, period_s);
+    const double offset = state_.y + travel * std::sin(state_.angle + rotation / 2);
+    if (std::abs(offset) > kLineDeadBandM) {
+      if (std::abs(offset) > get_distance_tolerance() &&
+          std::abs(offset) < kSteeringAngleMax * std::abs(remainder)) {
+        // The rover slows down, so that it regains its line before the target.
+        const double speed_max = std::abs(remainder) / (2 * kLookaheadPeriodCount * period_s);
+        speeds.forward = std::clamp(speeds.forward, -speed_max, speed_max);
+      }
+      const double lookahead =
+          std::max(std::min(kLookaheadMinM, std::abs(remainder) / 2),
+                   kLookaheadPeriodCount * period_s * std::abs(speeds.forward));
+      steering_angle = std::clamp(-offset / std::copysign(lookahead, remainder), -kSteeringAngleMax,
+                                  kSteeringAngleMax);
     }
   }
-  const double forward_speed = request_.is_turn ? 0 : speed;
-  drive_ = {.sent_tick = tick,
+  const double remainder = steering_angle - state_.angle - rotation;
+  if (speeds.forward != 0 || std::abs(remainder) > get_angle_tolerance()) {
+    speeds.turn = compute_speed(remainder, request_.is_turn ? request_.speed : kSteeringRateMax,
+                                kAngularAccelerationMax, period_s);
+  }
+  const double forward_max =
+      to_double(physics::kWheelSpeedMax) - std::abs(speeds.turn) * kHalfTrackM;
+  speeds.forward = std::clamp(speeds.forward, -forward_max, forward_max);
+  return speeds;
+}
+
+double RoverMotion::get_heading(const protocol::RoverState& reading) const {
+  const double view_heading = view_heading_.value_or(0);
+  return view_heading +
+         std::remainder(physics::to_radians(reading.angle) - view_heading, kRadiansPerTurn);
+}
+
+uint64_t RoverMotion::get_period_ticks() const {
+  return std::max(kPeriodTicksMin, delay_ticks_);
+}
+
+double RoverMotion::get_distance_tolerance() const {
+  return std::clamp(0.004 * std::abs(request_.amount), 0.0001, 0.003);
+}
+
+double RoverMotion::get_angle_tolerance() const {
+  return request_.is_turn
+             ? std::clamp(0.004 * std::abs(request_.amount), 0.01 * kDegree, 0.1 * kDegree)
+             : 0.1 * kDegree;
+}
+
+world::DriveCommand RoverMotion::make_drive(const Speeds& speeds) {
+  // If no further command arrives, the drive expires near the target.
+  double remaining_ticks = kDurationTicks;
+  if (speeds != Speeds{}) {
+    remaining_ticks =
+        std::abs(speeds.forward != 0 ? state_.x / speeds.forward : state_.angle / speeds.turn) /
+        kStepS;
+  }
+  const double duration_ticks =
+      std::min<double>(std::max(std::min(remaining_ticks, kDurationTicks),
+                                2 * static_cast<double>(get_period_ticks())),
+                       world::kHoldTicksMax);
+  drive_ = {.sent_tick = tick_,
             .sent_step_count = step_count_,
-            .speed = speed,
+            .speeds = speeds,
             .duration_ticks = static_cast<uint8_t>(std::ceil(duration_ticks))};
-  return {.left_speed = physics::to_fixed(forward_speed - turn_rate * kHalfTrackM),
-          .right_speed = physics::to_fixed(forward_speed + turn_rate * kHalfTrackM),
+  return {.left_speed = physics::to_fixed(speeds.forward - speeds.turn * kHalfTrackM),
+          .right_speed = physics::to_fixed(speeds.forward + speeds.turn * kHalfTrackM),
           .duration_ticks = drive_->duration_ticks};
 }
 

@@ -19,17 +19,20 @@ struct MotionRequest {
 
 /// Carries out a MotionRequest with drive commands. Performs no I/O.
 ///
-/// One command is in flight at a time, and its measured delay sets the gain. The motion ends only
-/// after a reading at rest, so a late command costs time but no accuracy. See
-/// journal/beginners-api.md.
+/// One command is in flight at a time, and its measured delay sets the gain. The motion succeeds
+/// only with a reading at rest in the target pose, so a late command costs time but no accuracy.
+/// See journal/beginners-api.md.
 class RoverMotion {
  public:
   explicit RoverMotion(const MotionRequest& request) : request_(request) {}
 
-  /// Takes the newest view's tick and step count, and the newest reading, which may be null.
-  /// Returns a command to send at once, whose end must be reported by one of the next two calls.
+  /// Takes every view, with the rover's angle if it has the rover. The views count the revolutions,
+  /// because they continue across a lost connection, unlike the readings.
+  void add_view(Tick tick, uint64_t step_count, std::optional<uint32_t> rover_angle);
+  /// Takes the newest reading, which may be null. Returns a command to send at once, whose end must
+  /// be reported by one of the next two calls.
   [[nodiscard]] std::optional<world::DriveCommand> update_motion(
-      Tick tick, uint64_t step_count, const protocol::RoverState* reading);
+      const protocol::RoverState* reading);
   void on_drive_applied(Tick tick);
   void on_drive_refused();
 
@@ -37,38 +40,87 @@ class RoverMotion {
   [[nodiscard]] std::optional<std::string_view> get_end_status() const { return end_status_; }
 
  private:
+  /// In m/s along the rover's heading, and in rad/s.
+  struct Speeds {
+    double forward = 0;
+    double turn = 0;
+
+    bool operator==(const Speeds&) const = default;
+  };
+
   struct Drive {
     Tick sent_tick;
     uint64_t sent_step_count = 0;
-    /// In the unit of MotionRequest::speed, and signed.
-    double speed = 0;
+    Speeds speeds;
     uint8_t duration_ticks = 0;
     std::optional<Tick> applied_tick;
     bool is_in_flight = true;
   };
 
-  /// Updates `progress_` and `velocity_`, and detects a relocated rover.
-  void add_reading(const protocol::RoverState& reading, uint64_t new_step_count);
+  /// The rover's state in the frame of its target pose. Angles include whole revolutions.
+  struct State {
+    double x = 0;
+    double y = 0;
+    double angle = 0;
+    double velocity_x = 0;
+    double velocity_y = 0;
+    double angular_velocity = 0;
+  };
+
+  struct Pose {
+    double x = 0;
+    double y = 0;
+    double angle = 0;
+  };
+
+  /// The ticks that the views skipped, and the rotation that the rover is assumed to have made.
+  struct Gap {
+    Tick start_tick;
+    Tick end_tick;
+    uint64_t step_count = 0;
+    double rotation = 0;
+  };
+
+  /// Adds the whole revolutions to `gap_` and `view_heading_` that bring the gap's rotation closest
+  /// to the one that `applied_drive_` causes, after `earlier_rotation` under an earlier drive.
+  void estimate_gap(double earlier_rotation);
+  /// Sets `target_` once the rover neither spins nor skids.
+  void choose_target(const protocol::RoverState& reading);
+  /// Updates `state_`, and detects a relocated rover.
+  void add_reading(const protocol::RoverState& reading);
   /// Called once for each applied `drive`.
-  void detect_obstacle(const Drive& drive, uint64_t period_ticks);
-  [[nodiscard]] double compute_speed(double period_s) const;
-  [[nodiscard]] double get_tolerance() const;
-  world::DriveCommand make_drive(Tick tick, double speed, double period_s);
+  void detect_obstacle(const Drive& drive);
+  [[nodiscard]] bool is_at_rest() const;
+  [[nodiscard]] bool is_at_target() const;
+  /// `present_speeds` last until the result is applied.
+  [[nodiscard]] Speeds compute_speeds(const Speeds& present_speeds) const;
+  [[nodiscard]] double get_heading(const protocol::RoverState& reading) const;
+  [[nodiscard]] uint64_t get_period_ticks() const;
+  [[nodiscard]] double get_distance_tolerance() const;
+  [[nodiscard]] double get_angle_tolerance() const;
+  world::DriveCommand make_drive(const Speeds& speeds);
 
   MotionRequest request_;
   std::optional<Drive> drive_;
-  /// From the reading for the last applied command to that command's tick.
+  Drive applied_drive_;
+  Gap gap_;
+  /// From the view at which the last applied command was sent to that command's tick; or 0.
+  uint64_t measured_delay_ticks_ = 0;
+  /// The delay that the next command is expected to have.
   uint64_t delay_ticks_ = 1;
-  /// Both are set from the first reading after the first command, which is a brake.
-  std::optional<protocol::RoverState> start_;
-  protocol::RoverState reading_;
+  /// These three are of the newest view. The heading includes whole revolutions.
+  Tick tick_;
   uint64_t step_count_ = 0;
-  uint64_t reading_step_count_ = 0;
-  double progress_ = 0;
-  double velocity_ = 0;
+  std::optional<double> view_heading_;
+  /// Until this is set, all commands are brakes.
+  std::optional<Pose> target_;
+  protocol::RoverState reading_;
+  State state_;
   /// The steps under a command of this motion, and the consecutive ones of them without progress.
   uint64_t driven_step_count_ = 0;
   uint64_t stalled_step_count_ = 0;
+  /// The longest way to the target after an outage, in which the rover may have coasted.
+  double coasted_amount_ = 0;
   bool is_blocked_ = false;
   std::optional<std::string_view> end_status_;
 };

@@ -51,6 +51,26 @@ TEST_F(BoundClientTest, RoverIsNeverThatOfAnotherGenerationsParticipant) {
   EXPECT_EQ(find_rover(), BodyId{2});
 }
 
+TEST_F(BoundClientTest, MoveRemovesItsSensorWhenItEnds) {
+  const auto count_sensor_messages = [&] {
+    client_.poll(now_);
+    const std::array messages = {encode(SetSensor{1, {.range_max = kSensorUnitsPerMeter}}),
+                                 encode(SetSensor{})};
+    std::array<int, 2> counts{};
+    while (const size_t size = client_.take_event()) {
+      const std::string_view event(static_cast<const char*>(client_.get_output()), size);
+      for (const size_t index : {0, 1}) {
+        counts.at(index) += event.ends_with("}\n" + messages.at(index)) ? 1 : 0;
+      }
+    }
+    return counts;
+  };
+  client_.submit_command(now_, "move distance=1", 0);
+  EXPECT_THAT(count_sensor_messages(), testing::ElementsAre(1, 0));
+  client_.submit_command(now_, "drive left=0 right=0", 0);
+  EXPECT_THAT(count_sensor_messages(), testing::ElementsAre(0, 1));
+}
+
 TEST_F(BoundClientTest, CommandWhoseTickMayBeAbandonedIsUnresolved) {
   client_.submit_command(now_, "claim_rover", 0);
   deliver_message(Acknowledgement{.command = {1, {10}, 0}});

@@ -1,0 +1,9 @@
+# An interrupt or `cancel()` broke a Python Simulation
+
+In an independent fault test, `step()` raised KeyError after 1 in 10 interrupts of a drive and step loop: the core had queued a command whose future was
+not stored yet. An interrupt between taking an event and resolving its future lost that outcome. `cancel()` succeeded, and the next step raised InvalidStateError.
+
+An event is now removed only after its future is resolved, one without a future is dropped, and the futures cannot be cancelled, as in a live arena.
+That costs one more native call per command.
+
+Tests: `test_interrupt_at_any_point_loses_no_outcome`, which interrupts at each call and return in turn, and `test_command_cannot_be_cancelled`.
