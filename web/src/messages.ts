@@ -13,7 +13,7 @@ const ERROR_TEXTS: Partial<Record<ErrorCode, string>> = {
   no_quorum: "The arena is waiting for its servers, so that did not happen.",
   overloaded: "The servers are too busy. Try again in a moment.",
   unavailable: "The servers cannot be reached. Try again in a moment.",
-  timeout: "The servers did not answer in time.",
+  timeout: "The servers did not answer or cannot be reached. A change may still have been made.",
   suspended: "This arena was stopped after a fault.",
   unsupported_version: "This page is out of date. Reload it.",
 };
