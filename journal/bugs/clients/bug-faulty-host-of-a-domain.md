@@ -1,9 +1,10 @@
 # One faulty host behind a domain made joins fail or take 60 s
 
 An independent fault test killed, froze or cut off the host whose address came first. Python gave each address a request's whole timeout, and every
-retry began with the same address.
+retry of either SDK began with the same address. Node.js 18 never tried a second one.
 
-Python now gives each of several addresses 2 s for its TCP and TLS handshakes, tries the slow ones again with the whole timeout, and puts an address last after
-a failure or a status of 500 or more.
+Both SDKs now give each of several addresses 2 s for its TCP and TLS handshakes, try again with a longer timeout, and put an address last after
+a failure or a status of 500 or more. In Node.js, each request costs a name lookup, and one to a name with several addresses its own connection.
+A browser chooses the address itself.
 
-Test: sdk/python/tests/test_http.py.
+Tests: sdk/python/tests/test_http.py and tests/e2e/faulty_addresses.test.js.

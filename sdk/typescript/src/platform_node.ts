@@ -6,6 +6,7 @@ import { checkServerIdentity, type PeerCertificate } from "node:tls";
 import { HttpsProxyAgent } from "https-proxy-agent";
 import { getProxyForUrl } from "proxy-from-env";
 import NodeWebSocket from "ws";
+import { fetchFromAnyAddress } from "./node_addresses.js";
 import type { Socket, SocketListener } from "./socket.js";
 
 export async function readWasmFile(): Promise<BufferSource> {
@@ -25,7 +26,7 @@ function findProxyUrl(url: string): string {
 export async function fetchResponse(url: string, options: RequestInit): Promise<Response> {
   const proxyUrl = findProxyUrl(url);
   if (!proxyUrl) {
-    return fetch(url, options);
+    return fetchFromAnyAddress(url, options);
   }
   const undici = await import("undici");
   // Without pipelining, the connection closes with its response.
