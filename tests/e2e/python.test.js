@@ -80,6 +80,16 @@ for (const [language, run] of Object.entries({
   });
 }
 
+test("both SDKs name the arena in the CSV of its history", async () => {
+  const links = await cluster.createArena({ bodies: [{ radius: 1, position: [0, 0] }] }, "Lab");
+  await cluster.runCommand("arena", "pause", `${links.id}`);
+  const [row] = await (await loadReplay(links.teacher)).measure([1]);
+  const source = `import sys, tickarena
+print(tickarena.load_replay(sys.argv[1]).measure([1])[0].experiment_name)`;
+  const { stdout } = await runPython(["-c", source, links.teacher]);
+  assert.deepEqual([row.experimentName, stdout], ["Lab", "Lab\n"]);
+});
+
 test("both SDKs write a body's whole name to CSV", async () => {
   const name = "\ufeffa\0b";
   const links = await cluster.createArena({ bodies: [{ name, radius: 1, position: [0, 0] }] });

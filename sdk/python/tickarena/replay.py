@@ -48,9 +48,14 @@ class Replay(WorldView):
     """
 
     def __init__(
-        self, core: Core, experiment: Experiment | None, participant_names: dict[int, str]
+        self,
+        core: Core,
+        experiment: Experiment | None,
+        participant_names: dict[int, str],
+        source_name: str,
     ) -> None:
         self._core = core
+        self._source_name = source_name
         #: None in the replay of an arena.
         self.experiment = experiment
         #: By `owner_id`. Empty without the teacher role, and for an imported file.
@@ -138,7 +143,7 @@ class Replay(WorldView):
             **fields,
             body_name=self._read_body_name(_MEASUREMENT_CURSOR, body_id),
             owner_name=self.participant_names.get(int(values[_OWNER_ID_INDEX]), ""),
-            experiment_name=self.experiment.name if self.experiment else "",
+            experiment_name=self._source_name,
         )
 
     def _read_body_name(self, cursor: int, body_id: int) -> str:
@@ -174,12 +179,12 @@ def load_replay(link: str, experiment: int | str | None = None, from_tick: int =
     selector = parsed_link.experiment_id if experiment is None else experiment
     if selector is None:
         details = _wait_for_verification(api, arena_id)
-        saved, last_tick = None, details.verified_tick
+        saved, last_tick, source_name = None, details.verified_tick, details.name
         if from_tick < details.first_tick:
             from_tick = 0
     else:
         saved = _find_experiment(retry_transfer(lambda: api.list_experiments(arena_id)), selector)
-        last_tick = saved.last_tick
+        last_tick, source_name = saved.last_tick, saved.name
     path = f"{get_source_path(arena_id, saved.id if saved else None)}/history"
     core = Core("create_replay")
     path += f"?engine_version_max={core.call('get_engine_version_max')}"
@@ -196,7 +201,7 @@ def load_replay(link: str, experiment: int | str | None = None, from_tick: int =
         if loaded_tick == previous_tick:
             message = f"the history ends at tick={loaded_tick}, expected last_tick={last_tick}"
             raise TickarenaError("unavailable", message)
-    return Replay(core, saved, _fetch_participant_names(api, arena_id))
+    return Replay(core, saved, _fetch_participant_names(api, arena_id), source_name)
 
 
 def write_csv(output_file: str | PathLike[str], rows: Iterable[Measurement]) -> None:

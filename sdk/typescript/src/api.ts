@@ -295,10 +295,12 @@ export class Api {
     return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}/results${query}`);
   }
 
-  /** The newest results as CSV. */
+  /** The newest results as CSV, with a byte order mark unless it is ASCII. */
   async exportResults(arenaId: number, { hasInputs = false } = {}): Promise<string> {
     const path = `/v1/arenas/${arenaId}/results?csv=true&inputs=${hasInputs}`;
-    return new TextDecoder().decode(await sendRequest(this.endpoint, "GET", path));
+    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(
+      await sendRequest(this.endpoint, "GET", path),
+    );
   }
 
   /** The arena's scene, for createSimulation(). */

@@ -67,7 +67,7 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
   const names = ["teacher", "admin"].includes(readTokenClaims(endpoint.token).role)
     ? await retryTransfer(() => api.getParticipantNames(arenaId))
     : new Map<number, string>();
-  return new Replay(wasm, handle, firstTick, loadedTick, names, experiment);
+  return new Replay(wasm, handle, firstTick, loadedTick, names, source.name, experiment);
 }
 
 /** `verifiedTick` trails the ticks that clients have seen. After the timeout it may still do so. */

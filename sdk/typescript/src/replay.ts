@@ -71,6 +71,8 @@ export class Replay extends WorldView {
     readonly lastTick: number,
     /** By `ownerId`. Empty without the teacher role, and for an imported file. */
     readonly participantNames: ReadonlyMap<number, string>,
+    /** The name of the experiment, or of the arena. */
+    private readonly sourceName: string,
     /** Undefined in the replay of an arena. */
     readonly experiment?: Experiment,
   ) {
@@ -180,7 +182,7 @@ export class Replay extends WorldView {
       isPaused: Number.isNaN(values.isPaused) ? undefined : values.isPaused !== 0,
       bodyName: this.wasm.callForText("get_body_name", this.handle, Cursor.measurement, bodyId),
       ownerName: this.participantNames.get(values.ownerId) ?? "",
-      experimentName: this.experiment?.name ?? "",
+      experimentName: this.sourceName,
     };
   }
 

@@ -86,6 +86,11 @@ std::string format_seconds(uint64_t step_count) {
   return fmt::format("{:.3f}", static_cast<double>(step_count) / kTicksPerSecond);
 }
 
+/// A spreadsheet whose thousands separator is a point would read 17.600 as 17600.
+std::string format_csv_seconds(uint64_t step_count) {
+  return format_seconds(step_count) + '0';
+}
+
 std::string format_point(physics::Vector2 point) {
   return fmt::format(R"({{"x":{},"y":{}}})", physics::to_double(point.x),
                      physics::to_double(point.y));
@@ -289,12 +294,14 @@ std::string format_results_csv(const Results& results, const ParticipantNames& n
           "{},{},{},{},{},{},{},{},{}{}\r\n", round.status.round,
           player.is_inherited() ? "inherited_player" : "player", rank, format_team(player.team),
           player.id.value % kInheritedIdOffset, world::format_text_field(get_name(names, player)),
-          get_status_name(player), has_end_time(player) ? format_seconds(player.end_clock) : "",
+          get_status_name(player), has_end_time(player) ? format_csv_seconds(player.end_clock) : "",
           join_counters(definition, player.counters),
           results.inputs ? format_input_columns(get_input(*results.inputs, round, player)) : "");
     }
   }
-  return text;
+  // The byte order mark makes spreadsheets read UTF-8.
+  const bool is_ascii = std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
+  return is_ascii ? text : "\xEF\xBB\xBF" + text;
 }
 
 }  // namespace tickarena::match

@@ -125,8 +125,10 @@ TEST_F(MatchTest, LastPlayerWinsAndALateJoinerWaits) {
             fmt::format("round,kind,rank,team,participant_id,name,status,time_s,\"score\"\r\n"
                         "1,team,1,\"Red\",,,,,2\r\n1,team,1,\"Blue\",,,,,2\r\n"
                         "1,player,1,\"Blue\",2,\"\",playing,,2\r\n"
-                        "1,player,2,\"Red\",1,\"'=Ada\",eliminated,{:.3f},2\r\n",
+                        "1,player,2,\"Red\",1,\"'=Ada\",eliminated,{:.3f}0,2\r\n",
                         get_scoreboard().status.end_clock / 60.0));
+  EXPECT_THAT(match::format_results_csv(get_world().collect_results().value(), {{{1}, "Zoë"}}),
+              testing::StartsWith("\xEF\xBB\xBFround,"));
   start_round();
   EXPECT_EQ(drive_rover(3, 1), kOk);
 }
