@@ -98,7 +98,7 @@ test("blocks that an example replaces while offline become a version, and undo r
   await page.locator("#editor").getByText("77").waitFor();
 });
 
-test("blocks that declare a billion inputs are refused, and undo still works", async (t) => {
+test("blocks that would take minutes to load are refused, and undo still works", async (t) => {
   const links = await fixture.cluster.createArena({ kind: "empty" });
   const page = await openOnNewDevice(t, `${links.student}&name=Ada`);
   await page.getByLabel("Language").selectOption("Blocks");
@@ -108,14 +108,16 @@ test("blocks that declare a billion inputs are refused, and undo still works", a
     { type: "text_join", extraState: { itemCount: 1e9 } },
     { type: "lists_create_with", extraState: { itemCount: "1e9" } },
     { type: "controls_if", extraState: { elseIfCount: 1e9 } },
+    { type: "procedures_callreturn", extraState: { name: "a", params: { length: 1e9 } } },
+    { type: "procedures_defreturn", count: 3000 },
     { type: "unknown" },
   ];
   const field = page.locator("#editor .controls_repeat_ext > .math_number .blocklyText").first();
   await field.click();
   await page.keyboard.type("77\n");
   await waitForText(page, "Blocks: version 1 saved");
-  for (const block of blocks) {
-    const source = JSON.stringify({ blocks: { blocks: [block] } });
+  for (const { count = 1, ...block } of blocks) {
+    const source = JSON.stringify({ blocks: { blocks: Array(count).fill(block) } });
     await api.createProgram(links.id, { name: block.type, language: "blocks", source });
     await clickButton(page, "Programs…");
     await clickButton(page.getByRole("listitem").filter({ hasText: block.type }), "View");
@@ -169,6 +171,8 @@ test("practice is private and starts anew at each run, and only the class's roun
   const teacher = await joinArena(links.teacher);
   t.after(() => teacher.close());
   const page = await openOnNewDevice(t, `${links.student}&name=Ada`);
+  const getLiveX = () => teacher.getBodies().find(({ kind }) => kind === "rover")?.x;
+  const startX = await waitUntil(getLiveX);
   await clickButton(page, "Practice");
   await waitForStatus(page, "Practice");
   const source = "await robot.driveDistance(1);\nconsole.log(await robot.isPlaying());";
@@ -178,7 +182,7 @@ test("practice is private and starts anew at each run, and only the class's roun
     assert.equal(await page.evaluate(() => arena.getRover().x.toFixed(1)), "-14.0");
   }
   await saveScreenshot(page, "practice");
-  assert.equal(teacher.getBodies().find(({ kind }) => kind === "rover").x, -15);
+  assert.equal(getLiveX(), startX);
 
   await clickButton(page, "Back to the class");
   await waitForStatus(page, "Live");

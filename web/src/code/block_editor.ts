@@ -6,8 +6,11 @@ import type { Editor, EditorOptions } from "./editor";
 import { TOOLBOX } from "./robot_blocks";
 
 const BLOCK_ID_PREFIX = "// block ";
-/** Of all lists, joined texts, `else if` branches and parameters of one program. */
-const DECLARED_INPUT_COUNT_MAX = 2000;
+/** An attached block costs 1, and so does each input that a list, a text or an `if` declares. */
+const LOAD_COST_MAX = 3000;
+/** A loose block, a variable, a comment or a distinct name. Blockly compares each with all others. */
+const LIST_ENTRY_COST = 5;
+const FUNCTION_COST = 30;
 
 Blockly.setLocale(messages as unknown as Record<string, string>);
 const THEME = Blockly.Theme.defineTheme("dark", {
@@ -42,17 +45,24 @@ function generateProgram(workspace: Blockly.Workspace): string {
     .replace(new RegExp(`^function (?=.*\\n *${BLOCK_ID_PREFIX})`, "gm"), "async function ");
 }
 
-/** Blockly creates each input that a block declares, so its work is not bounded by the text's size. */
+/** Blockly loads on the page's thread, and its work is not bounded by the size of `source`. */
 function parseBlocks(source: string): object {
-  let inputCount = 0;
+  const names = new Set();
+  let cost = 0;
   return JSON.parse(source || "{}", (key, value: unknown) => {
-    if (key === "itemCount" || key === "elseIfCount") {
-      inputCount += Math.max(0, Number(value) || 0);
-    } else if (key === "params" && Array.isArray(value)) {
-      inputCount += value.length;
+    if (["itemCount", "elseIfCount", "length"].includes(key)) {
+      cost += Math.max(0, Number(value) || 0);
     }
-    if (inputCount > DECLARED_INPUT_COUNT_MAX) {
-      throw new RangeError(`the blocks declare more than ${DECLARED_INPUT_COUNT_MAX} inputs`);
+    cost += Number(key === "block" || key === "shadow");
+    // A field creates the variable that it names.
+    if ((key === "name" || key === "id") && !names.has(value)) {
+      names.add(value);
+      cost += LIST_ENTRY_COST;
+    }
+    cost += Array.isArray(value) ? LIST_ENTRY_COST * value.length : 0;
+    cost += key === "type" && String(value).startsWith("procedures_def") ? FUNCTION_COST : 0;
+    if (cost > LOAD_COST_MAX) {
+      throw new RangeError(`the cost of loading the blocks exceeds ${LOAD_COST_MAX}`);
     }
     return value;
   }) as object;
