@@ -14,6 +14,7 @@ import {
   waitForStatus,
   waitForText,
 } from "./browser.js";
+import { waitUntil } from "./cluster.js";
 
 const fixture = useClusterAndBrowser();
 
@@ -98,4 +99,95 @@ test("the editor starts from the template that the dashboard has picked, also on
   await page.waitForFunction(() => arena.getMatch().title === "Final");
   await page.reload();
   assert.equal(await title.inputValue(), "Final");
+});
+
+/** A new editor, and a function that returns the text of its download. */
+async function openEditor(t, template) {
+  const page = await (await createProfile(t, fixture.browser))(fixture.cluster.links.dashboard);
+  if (template) {
+    await page.getByText(template, { exact: true }).click();
+  }
+  await clickButton(page, "Scene editor");
+  await page.getByLabel("Title").waitFor();
+  return [page, async () => readFile(await downloadWithButton(page, "Download"), "utf8")];
+}
+
+/** The tab's document, which is stored after each accepted change. */
+const readScene = (page) => page.evaluate(() => JSON.parse(sessionStorage.getItem("scene:")));
+
+test("every field of every item takes a value, which a download and a reopening keep", async (t) => {
+  const [page, downloadScene] = await openEditor(t);
+  const fieldValues = { Width: 1.5, Height: 0.75, Radius: 0.625, "Angle in degrees": 90 };
+  const bodyFields = ["X", "Y", "Width", "Height", "Angle in degrees"];
+  const items = [
+    ["Wall", (scene) => scene.bodies[4], bodyFields],
+    ["Crate", (scene) => scene.bodies[5], bodyFields],
+    ["Ball", (scene) => scene.bodies[6], ["X", "Y", "Radius", "Angle in degrees"]],
+    ["Zone", (scene) => scene.match?.zones[0], ["X", "Y", "Width", "Height", "Color"]],
+    ["Line", (scene) => scene.match.zones[1], ["Width", "Color"]],
+    ["Start", (scene) => scene.rover_starts[0], ["X", "Y", "Angle in degrees"]],
+  ];
+  const readFields = (item) => ({
+    X: item.position?.[0],
+    Y: item.position?.[1],
+    Width: item.size?.[0] ?? item.width,
+    Height: item.size?.[1],
+    Radius: item.radius,
+    "Angle in degrees": Math.round((item.angle * 180) / Math.PI),
+    Color: item.color,
+  });
+  const getValues = (index) => ({ ...fieldValues, X: 2 * index - 5, Y: 3, Color: "#123456" });
+  for (const [index, [tool, getItem, labels]] of items.entries()) {
+    await clickButton(page, tool);
+    await dragWorld(page, { x: 0, y: -index }, { x: 1, y: -index });
+    await waitUntil(async () => getItem(await readScene(page)));
+    const inputs = page.locator("#scene-section .fields").first().locator("input");
+    assert.equal(await inputs.count(), labels.length, tool);
+    for (const label of labels) {
+      const value = getValues(index)[label];
+      await page.getByLabel(label, { exact: true }).fill(String(value));
+      await page.keyboard.press("Tab");
+      await waitUntil(async () => readFields(getItem(await readScene(page)))[label] === value);
+    }
+  }
+  await page.getByLabel("X", { exact: true }).fill("");
+  await page.keyboard.press("Tab");
+  await waitForText(page, "X needs a number.");
+
+  const text = await downloadScene();
+  await page.getByLabel("Start from a template").selectOption("Football");
+  await page.waitForFunction(() => arena.getMatch().title === "Football");
+  const file = { name: "scene.json", mimeType: "application/json", buffer: Buffer.from(text) };
+  await page.getByLabel("Open a file…").setInputFiles(file);
+  await page.waitForFunction(() => arena.getMatch().title !== "Football");
+  assert.equal(await downloadScene(), text);
+  const scene = await readScene(page);
+  for (const [index, [tool, getItem, labels]] of items.entries()) {
+    for (const label of labels) {
+      assert.equal(readFields(getItem(scene))[label], getValues(index)[label], `${tool} ${label}`);
+    }
+  }
+  await fixture.cluster.api.createArena("Drawn", text);
+});
+
+test("a drawn ring ends its round with one rover left", async (t) => {
+  const [page] = await openEditor(t);
+  await clickButton(page, "Zone");
+  await dragWorld(page, { x: -4, y: -4 }, { x: 4, y: 4 });
+  await page.getByLabel("Rule").selectOption("Ring: leaving it eliminates");
+  await waitUntil(async () => (await readScene(page)).match.remaining_players === 1);
+  await clickButton(page, "Delete");
+  await waitUntil(async () => !(await readScene(page)).match.remaining_players);
+});
+
+test("a ball that is added to Football scores, and a start belongs to the nearest team", async (t) => {
+  const [page, downloadScene] = await openEditor(t, "Football");
+  await clickButton(page, "Ball");
+  await clickWorld(page, { x: 0, y: 4 });
+  await clickButton(page, "Start");
+  await dragWorld(page, { x: 6, y: 4 }, { x: 5, y: 4 });
+  await waitUntil(async () => JSON.stringify(await readScene(page)).includes("[6,4]"));
+  const { bodies, match } = JSON.parse(await downloadScene());
+  assert.deepEqual(bodies.at(-1).tags, ["ball"]);
+  assert.deepEqual(match.teams[1].rover_starts.at(-1).position, [6, 4]);
 });

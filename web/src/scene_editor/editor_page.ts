@@ -100,7 +100,7 @@ class SceneEditor implements GestureHandler {
   async replaceScene(scene: object | string): Promise<void> {
     const expanded = await expandScene(scene);
     this.selection = undefined;
-    await this.history.changeDocument(() => expanded);
+    await this.history.replaceDocument(expanded);
   }
 
   beginGesture(point: Vector): boolean {
@@ -271,9 +271,10 @@ function createFileSection(editor: SceneEditor, link: PageLink): HTMLElement[] {
       await editor.replaceScene(text);
     });
   const getTitle = () => editor.history.document.match?.title;
-  const downloadScene = () => {
+  const downloadScene = async () => {
+    // Opening a file expands it, so only an expanded one downloads unchanged again.
+    const text = JSON.stringify(await expandScene(editor.history.document), undefined, 1);
     // One line for each pair of numbers.
-    const text = JSON.stringify(editor.history.document, undefined, 1);
     downloadFile(
       `${getTitle() ?? "scene"}.json`,
       text.replace(/\[\n\s+(\S+),\n\s+(\S+)\n\s+\]/g, "[$1, $2]"),

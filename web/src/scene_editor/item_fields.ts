@@ -41,9 +41,14 @@ export function createItemFields(
     if (value !== undefined) {
       const input = createElement("input", { type: "number", step: "any" });
       const text = String(Number(value.toFixed(3)));
-      fields.push(
-        createField(label, input, text, (typed) => changeItem((copy) => set(copy, Number(typed)))),
-      );
+      const setNumber = (typed: string) =>
+        changeItem((copy) => {
+          if (!typed) {
+            throw new Error(`${label} needs a number.`);
+          }
+          set(copy, Number(typed));
+        });
+      fields.push(createField(label, input, text, setNumber));
     }
   };
   for (const [key, labels] of [

@@ -33,7 +33,8 @@ export interface Match {
   duration_s?: number;
   zones: Item[];
   rules: Rule[];
-  teams?: { rover_starts?: Item[] }[];
+  remaining_players?: number;
+  teams?: { rover_starts?: Item[]; rover_area?: { min: Point; max: Point } }[];
   floor_sensors?: Point[];
   gripper?: { tags: string[] };
 }
@@ -148,7 +149,18 @@ export function removeItem(scene: SceneDocument, reference: ItemReference): void
       (joint) => joint.body_a !== item.name && joint.body_b !== item.name,
     );
   } else if (reference.kind === "zone" && scene.match && item.name) {
-    scene.match.rules = scene.match.rules.filter(({ zone }) => zone !== item.name);
+    replaceZoneRules(scene.match, item.name, []);
+  }
+}
+
+/** A round ends with its last player while some rule eliminates players. */
+export function replaceZoneRules(match: Match, zoneName: string, rules: Rule[]): void {
+  const hasElimination = () =>
+    match.rules.some(({ actions }) => actions.some(({ type }) => type === "eliminate"));
+  const hadElimination = hasElimination();
+  match.rules = [...match.rules.filter(({ zone }) => zone !== zoneName), ...rules];
+  if (hasElimination() !== hadElimination) {
+    match.remaining_players = Number(hasElimination());
   }
 }
 
@@ -164,7 +176,7 @@ export function createItem(tool: Tool, start: Vector, end: Vector): [ItemKind, I
   const items: Record<Tool, [ItemKind, Item]> = {
     Wall: ["body", { type: "static", size: [(length || 2) + 0.3, 0.3], position: center, angle }],
     Crate: ["body", { type: "dynamic", size: [0.5, 0.5], position, angle: 0 }],
-    Ball: ["body", { type: "dynamic", radius: 0.3, position }],
+    Ball: ["body", { type: "dynamic", radius: 0.3, position, angle: 0 }],
     Zone: ["zone", { color: "#2f9e5b", size: size as Point, position: center }],
     Line: ["zone", { color: "#f5f5f5", width: 0.5, line }],
     Start: ["start", { position: [start.x, start.y], angle }],
@@ -172,17 +184,38 @@ export function createItem(tool: Tool, start: Vector, end: Vector): [ItemKind, I
   return items[tool];
 }
 
+/** A team with its own starts or area uses no others, so `start` goes to the nearest such team. */
+function selectStarts(scene: SceneDocument, { position = [0, 0] }: Item): Item[] {
+  const [nearest] = (scene.match?.teams ?? [])
+    .flatMap((team) => {
+      const { rover_starts: starts = [], rover_area: area } = team;
+      const points = [...starts.map((start) => start.position), area?.min, area?.max];
+      return points.flatMap((point) =>
+        point ? [{ team, distance: getDistance(toVector(point), toVector(position)) }] : [],
+      );
+    })
+    .sort((first, second) => first.distance - second.distance);
+  return nearest ? (nearest.team.rover_starts ??= []) : scene.rover_starts;
+}
+
 /** A line that starts where another one ends continues it. */
 export function addItem(scene: SceneDocument, kind: ItemKind, item: Item): ItemReference {
-  const items = kind === "zone" ? requireMatch(scene).zones : listCollections(scene, kind)[0];
+  const items = {
+    zone: () => requireMatch(scene).zones,
+    body: () => scene.bodies,
+    start: () => selectStarts(scene, item),
+  }[kind]();
   const [first, second] = item.line ?? [];
   const index = items.findIndex(({ line }) => first && String(line?.at(-1)) === String(first));
   if (index >= 0) {
     items[index].line?.push(second);
     return { kind, index };
   }
-  if (item.type === "dynamic" && scene.match?.gripper) {
-    item.tags = scene.match.gripper.tags.slice(0, 1);
+  // A crate or ball counts as the others do.
+  const tags = scene.bodies.find((body) => body.tags && !body.radius === !item.radius)?.tags;
+  if (item.type === "dynamic") {
+    item.tags = scene.match?.gripper?.tags.slice(0, 1) ?? tags?.slice();
   }
-  return { kind, index: items.push(item) - 1 };
+  items.push(item);
+  return { kind, index: listItems(scene, kind).indexOf(item) };
 }

@@ -41,11 +41,22 @@ export class SceneHistory {
     });
   }
 
-  /** `edit` modifies a copy or returns a replacement. Rejects if the result does not compile. */
-  changeDocument(edit: (scene: SceneDocument) => SceneDocument | void): Promise<void> {
-    return this.runInOrder(async () => {
+  /** `edit` modifies a copy. Rejects if the result does not compile. */
+  changeDocument(edit: (scene: SceneDocument) => void): Promise<void> {
+    return this.addDocument(() => {
       const copy = structuredClone(this.document);
-      const scene = edit(copy) ?? copy;
+      edit(copy);
+      return copy;
+    });
+  }
+
+  replaceDocument(scene: SceneDocument): Promise<void> {
+    return this.addDocument(() => scene);
+  }
+
+  private addDocument(makeDocument: () => SceneDocument): Promise<void> {
+    return this.runInOrder(async () => {
+      const scene = makeDocument();
       if (JSON.stringify(scene) !== JSON.stringify(this.document)) {
         const simulation = await compileScene(scene);
         this.documents.splice(this.index + 1, Infinity, scene);

@@ -1,4 +1,10 @@
-import { type Item, requireMatch, type Rule, type SceneDocument } from "./scene_document";
+import {
+  type Item,
+  replaceZoneRules,
+  requireMatch,
+  type Rule,
+  type SceneDocument,
+} from "./scene_document";
 
 const CRATE_TAG = "crate";
 const ADD = { type: "add", value: 1 };
@@ -47,8 +53,7 @@ export function applyPreset(scene: SceneDocument, zone: Item, presetName: string
     zone.name = match.zones.some((other) => other.name === name) ? undefined : name;
   }
   const rule = ZONE_PRESETS[presetName];
-  match.rules = match.rules.filter((other) => other.zone !== zone.name);
-  match.rules.push(...(rule ? [{ ...rule, zone: zone.name }] : []));
+  replaceZoneRules(match, zone.name, rule ? [{ ...rule, zone: zone.name }] : []);
   if (rule?.body === CRATE_TAG) {
     const bodies = scene.bodies.filter(({ type }) => type === "dynamic");
     if (bodies.length === 0) {
