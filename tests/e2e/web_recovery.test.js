@@ -131,6 +131,8 @@ test("an open page recovers from a restore, without the state of the lost ticks"
   ]);
   await waitForStatus(page, "Live");
   await waitForOutput("rewound");
+  // The backup has no program, and the page must not take that for a deletion.
+  await waitUntil(async () => (await cluster.api.listPrograms(id)).length === 1);
   await page.locator("#panel-toggle").click();
   await waitForPreset("scene");
   await clickButton(page, "Pause");

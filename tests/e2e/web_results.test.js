@@ -28,7 +28,7 @@ async function openMatch(t, names, preparePage) {
   await preparePage?.(page);
   await page.goto(links.teacher);
   await waitForStatus(page, "Live");
-  return { id: links.id, page, teacher: arenas.at(-1) };
+  return { id: links.id, link: links.teacher, page, teacher: arenas.at(-1) };
 }
 
 async function playRound(teacher) {
@@ -117,4 +117,37 @@ test("each team has one link, which is not the plain student link", async (t) =>
     assert.equal(await copyWithButton(page, name), links.at(-1));
   }
   assert.equal(new Set(links).size, 3);
+});
+
+const todo = "known issue: only the browser that created a link has its token";
+test("a teacher's second browser copies the same student link", { todo }, async (t) => {
+  const { link, page } = await openMatch(t, []);
+  const secondPage = await (await createProfile(t, fixture.browser))(link);
+  assert.equal(await copyWithButton(page, "Student"), await copyWithButton(secondPage, "Student"));
+});
+
+test("Show on a goal shows the ball at the goal, and not the kick-off", async (t) => {
+  const actions = [{ type: "return_body" }, { type: "end_round" }];
+  const links = await fixture.cluster.createArena({
+    gravity: [0, 0],
+    bodies: [{ radius: 0.3, position: [0, 3], velocity: [4, 0], tags: ["ball"] }],
+    rover_starts: [{ position: [0, 0] }],
+    match: {
+      countdown_s: 0,
+      zones: [{ name: "goal", size: [2, 2], position: [3, 3] }],
+      rules: [{ when: "enter", body: "ball", zone: "goal", event: "Goal", actions }],
+    },
+  });
+  const student = await joinArena(links.student, { timeoutMs: TIMEOUT_MS });
+  t.after(() => student.close());
+  const page = await (await createProfile(t, fixture.browser))(links.teacher);
+  await clickButton(page, "Start a round");
+  await waitUntil(() => student.getScoreboard().phase === "finished");
+  await student.waitForTick(60);
+  const replayPage = await openWithButton(page, "Replay the last minutes…");
+  await clickButton(replayPage.getByRole("listitem").filter({ hasText: "Goal" }), "Show");
+  await replayPage.waitForFunction(() => {
+    const { x } = replay.getBodies().find(({ kind }) => kind === "dynamic");
+    return replay.getScoreboard().phase === "running" && Math.abs(x - 2) < 0.1;
+  });
 });
