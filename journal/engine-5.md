@@ -14,7 +14,7 @@ No test noticed. The pinned runs have no heap of over 1,024 contacts and no fram
 two scenes with every rule, a heap of 1,024 balls, 1,500 chain links and a pile of 2,000, with reloads, forks and upgrades from version 3.
 All 1,100 runs had equal frames, extension hashes, snapshots and checkpoints. `tests/releases/0.4.0` now has a heap, a motor and a late joiner from the release itself.
 
-**Pinned hashes.** The 17 runs of version 4 cover the shared kernels, so version 5 adds only three short ones.
+**Pinned hashes.** The 17 runs of version 4 cover the shared kernels, so version 5 adds only five short ones.
 
 **What a real second version showed.** `tickarena key` and the other commands with `--config` offered only cluster version 5, so a new cluster refused them.
 The command line wrote backups in its own newest format, which an unfinalized cluster would not have restored.

@@ -144,10 +144,13 @@ std::vector<Run> list_version_4_runs() {
 /// these cover only the upgrades and the rules that differ.
 std::vector<Run> list_current_runs() {
   using enum world::WorldRun::Kind;
-  return assign_hashes({make_world_run({kSideView, {3, kNewestEngineVersion}}),
-                        make_world_run({kMatch, {4, kNewestEngineVersion}}),
-                        make_world_run({kMatch, {kNewestEngineVersion, kNewestEngineVersion}})},
-                       kCurrentHashes);
+  return assign_hashes(
+      {make_stream_run(CommandStream::Profile::kFloor, 33, 80, 200, kNewestEngineVersion),
+       make_stream_run(CommandStream::Profile::kExtreme, 34, 20, 100, kNewestEngineVersion),
+       make_world_run({kSideView, {3, kNewestEngineVersion}}),
+       make_world_run({kMatch, {4, kNewestEngineVersion}}),
+       make_world_run({kMatch, {kNewestEngineVersion, kNewestEngineVersion}})},
+      kCurrentHashes);
 }
 
 void print_current_hashes() {

@@ -100,6 +100,22 @@ void clear_impulses(State& state, const Workspace& workspace, const Island& isla
   }
 }
 
+/// Returns true if the island has an overlap like those of a jam, whose removal can eject a body in
+/// the step in which it has slipped off the second obstacle.
+bool has_jam_overlap(const Workspace& workspace, const Island& island) {
+  constexpr Fixed kOverlapMax = to_fixed(0.001);
+  if (island.joints.count != 0) {
+    return false;
+  }
+  for (const uint32_t index : workspace.island_table.get_contacts(island)) {
+    if (get_least_separation(workspace.graph.get_contacts()[index],
+                             workspace.graph.get_manifolds()[index]) < -kOverlapMax) {
+      return true;
+    }
+  }
+  return false;
+}
+
 int64_t to_stored_surplus(Int128 surplus) {
   return surplus == kInitialEnergySurplus ? 0
                                           : static_cast<int64_t>(std::clamp<Int128>(
@@ -335,9 +351,12 @@ void EnergyGuard::limit_speeds(State& state, const Workspace& workspace, const I
   }
   // A piston heats a gas, whose contacts carry no load.
   const int64_t restitution = boundary.has_loaded_kinematic_contact ? 0 : boundary.restitution;
+  // Inelastic bodies get less, since they can still pass their energy to one of them.
   const int64_t impact_speed =
-      kImpactSpeedFactor *
-      (boundary.speed + compute_square_root(free_square) * restitution / kFixedOne);
+      state.version >= 5 && boundary.restitution == 0
+          ? int64_t{boundary.speed} * 5 / 4
+          : kImpactSpeedFactor *
+                (boundary.speed + compute_square_root(free_square) * restitution / kFixedOne);
   const int64_t square_max = std::max(free_square, impact_speed * impact_speed);
   for (const BodyIndex index : workspace.island_table.get_bodies(island)) {
     Motion& motion = state.bodies[index].motion;
@@ -399,7 +418,9 @@ bool EnergyGuard::check_island(State& state, Workspace& workspace, const Island&
            limit_surplus(state, workspace, island, balance, boundary, may_overdraw);
   }
   set_energy_reserves(state, workspace, island, kPoweredEnergyReserve);
-  if (boundary.speed != 0 && boundary.has_two_bodies &&
+  const bool may_be_jammed =
+      boundary.has_two_bodies || (state.version >= 5 && has_jam_overlap(workspace, island));
+  if (boundary.speed != 0 && may_be_jammed &&
       (balance.gain > 0 || boundary.has_loaded_kinematic_contact)) {
     limit_speeds(state, workspace, island, boundary);
   }

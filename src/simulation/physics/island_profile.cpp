@@ -114,6 +114,18 @@ void measure_damped_contact(const State& state, ContactGraph::Contact contact,
 
 }  // namespace
 
+uint16_t count_aligned_contacts(const State& state, const ContactGraph& graph,
+                                const IslandTable& table, const Island& island) {
+  uint16_t count = 0;
+  for (const uint32_t index : table.get_contacts(island)) {
+    count +=
+        is_aligned_with_gravity(state, graph.get_contacts()[index], graph.get_manifolds()[index])
+            ? 1
+            : 0;
+  }
+  return count;
+}
+
 IslandProfile measure_island(const State& state, const ContactGraph& graph,
                              const IslandTable& table, const Island& island) {
   IslandProfile profile;

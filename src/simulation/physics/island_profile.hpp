@@ -40,6 +40,10 @@ struct IslandProfile {
   bool has_fast_impact = false;
 };
 
+/// See Island::aligned_contact_count.
+[[nodiscard]] uint16_t count_aligned_contacts(const State& state, const ContactGraph& graph,
+                                              const IslandTable& table, const Island& island);
+
 [[nodiscard]] IslandProfile measure_island(const State& state, const ContactGraph& graph,
                                            const IslandTable& table, const Island& island);
 

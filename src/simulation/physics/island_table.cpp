@@ -122,6 +122,7 @@ void IslandTable::connect_bodies(BodyIndex index_a, BodyIndex index_b, int32_t s
   island.touches_kinematic_body |= smaller.touches_kinematic_body;
   island.touches_turning_kinematic_body |= smaller.touches_turning_kinematic_body;
   island.is_struck |= smaller.is_struck;
+  island.aligned_contact_count += smaller.aligned_contact_count;
   island.work = merge_work(island.work, smaller.work);
 }
 

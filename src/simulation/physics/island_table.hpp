@@ -51,6 +51,9 @@ struct Island {
   bool touches_turning_kinematic_body : 1 = false;
   /// On a damped floor, the step began with an impact on a group at rest.
   bool is_struck : 1 = false;
+  /// In a large island under gravity, the contacts of horizontal or vertical edges at the start of
+  /// the step. Zero in engine version 4.
+  uint16_t aligned_contact_count = 0;
   IslandMethod method;
   IslandWork work;
 };

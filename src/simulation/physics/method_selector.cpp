@@ -195,6 +195,41 @@ IslandMethod select_precise_method(const State& state, const Workspace& workspac
   return method;
 }
 
+/// The same as select_kernel_method(), unless a load compresses a contact. The kernels' springs are
+/// tuned to a pair's reduced mass, so a light body would yield to a rover that pins it.
+IslandMethod select_damped_method(const State& state, const Workspace& workspace,
+                                  const Island& island) {
+  constexpr Fixed kOverlapMax = to_fixed(0.015);
+  // Causes about that overlap in the kernels, and persists when another method has removed it.
+  constexpr int32_t kImpulseMax = to_q<kImpulseFractionBits>(3);
+  constexpr int32_t kEvenShareMin = kUnitOne / 8;
+  constexpr uint32_t kMechanismContactCountMax = 16;
+  IslandMethod method = select_kernel_method(state, workspace, island);
+  if (state.version < 5 || !island.is_coupled || island.touches_kinematic_body ||
+      island.contacts.count < 2 || method.soft_iteration_count == 0) {
+    return method;
+  }
+  for (const uint32_t index : workspace.island_table.get_contacts(island)) {
+    const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
+    const auto [first_impulse, second_impulse] =
+        state.pair_lists[contact.pair_kind].pairs[contact.pair_index].normal_impulses;
+    if (first_impulse + second_impulse <= kImpulseMax &&
+        get_least_separation(contact, workspace.graph.get_manifolds()[index]) >= -kOverlapMax) {
+      continue;
+    }
+    const PairMaterial& material = get_material(state, contact);
+    if (island.contacts.count <= kMechanismContactCountMax && material.immovable_mask == 0 &&
+        std::min(material.share_a, kUnitOne - material.share_a) < kEvenShareMin) {
+      method = select_precise_method(state, workspace, island);
+      // Joints may have more rows than DirectSolver admits.
+      method.is_mechanism |= island.joints.count == 0;
+      return method;
+    }
+    method.soft_iteration_count = 0;
+  }
+  return method;
+}
+
 /// Returns true if a body rests on a turning surface. ImpactSolver has one normal for the whole
 /// step, so it would mistake their common rotation for an approach.
 bool is_resting_on_turning_surface(const State& state, Workspace& workspace,
@@ -311,7 +346,7 @@ void select_method(const State& state, Workspace& workspace, Island& island) {
     is_precise = is_precise || !is_kernel_sufficient(state, state.joints[index]);
   }
   island.method = is_precise ? select_precise_method(state, workspace, island)
-                             : select_kernel_method(state, workspace, island);
+                             : select_damped_method(state, workspace, island);
   workspace.has_refined_islands |= island.method.is_refined;
 }
 
@@ -321,7 +356,13 @@ void select_methods(const State& state, Workspace& workspace) {
   }
   workspace.has_refined_islands = false;
   for (const uint16_t root : workspace.island_table.get_roots()) {
-    select_method(state, workspace, workspace.island_table.get_island(root));
+    Island& island = workspace.island_table.get_island(root);
+    select_method(state, workspace, island);
+    if (island.contacts.count > kStiffnessBudget / kStiffnessFactorMax && state.version >= 5 &&
+        state.settings.gravity != Vector2{} && !island.touches_kinematic_body) {
+      island.aligned_contact_count =
+          count_aligned_contacts(state, workspace.graph, workspace.island_table, island);
+    }
   }
   workspace.has_impacts = workspace.has_refined_islands;
 }

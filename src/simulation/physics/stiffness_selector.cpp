@@ -74,7 +74,10 @@ inline StiffnessSelector::Stiffness StiffnessSelector::select_island_stiffness(
                                  : kStiffnessFactorMax;
   const int64_t budget =
       is_damped_floor(state) && state.version >= 5 ? kDampedStiffnessBudget : kStiffnessBudget;
-  const int64_t factor_sum = std::clamp(budget, count, factor_max * count);
+  // The columns of a wall would buckle on soft contacts, whereas a heap only sinks a little.
+  const int64_t wall_budget =
+      std::min(int64_t{kStiffnessFactorMax} * island.aligned_contact_count, kWallStiffnessBudget);
+  const int64_t factor_sum = std::clamp(std::max(budget, wall_budget), count, factor_max * count);
   return {.compliance = narrow(kUnitOne * count / factor_sum),
           .iteration_count = narrow((factor_sum + count - 1) / count)};
 }

@@ -16,6 +16,8 @@ inline constexpr int32_t kStiffnessFactorMax = 16;
 inline constexpr int64_t kStiffnessBudget = 32'768;
 /// The same on a damped floor, where a heap carries no weight, from engine version 5 on.
 inline constexpr int64_t kDampedStiffnessBudget = kStiffnessBudget / 2;
+/// The same for a wall; see Island::aligned_contact_count.
+inline constexpr int64_t kWallStiffnessBudget = 8 * kStiffnessBudget;
 
 /// Removes the bodies that exceed 1 m/s from State::soft_bodies.
 void update_soft_bodies(State& state);

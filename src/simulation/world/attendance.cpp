@@ -38,7 +38,8 @@ void Attendance::exclude_teachers() {
   }
   for (const auto& entry : match_.teachers.get_entries()) {
     match::Player* player = match_.scoreboard.find_player(entry.key);
-    if (player != nullptr && state_.rover_starts.contains(get_rover_id(*player)) &&
+    if (player != nullptr && get_rover_id(*player).value != 0 &&
+        state_.rover_starts.contains(get_rover_id(*player)) &&
         (player->is_playing() || player->status == match::PlayerStatus::kWaiting)) {
       exclude_player(*player);
       player->team = 0;

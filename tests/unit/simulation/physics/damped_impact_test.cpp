@@ -73,7 +73,7 @@ double measure_struck_chain_gap(double speed_min, double speed_max) {
 TEST(Approximation, ChainThatWhipsAtTheSpeedLimitStretches) {
   EXPECT_LT(measure_struck_chain_gap(3, 20), 0.001);
   EXPECT_LT(measure_struck_chain_gap(20, 40), 0.05);
-  expect_approximation(measure_struck_chain_gap(40, 60), 0.25);
+  expect_known_error(measure_struck_chain_gap(40, 60), 0.25, 0.02);
 }
 
 TEST(DampedFloor, OncomingWallDoesNotDeflectCollidingCrates) {

@@ -152,7 +152,7 @@ TEST(EnergyProperty, WreckingBallOnAChainGainsLittleEnergy) {
 TEST(Approximation, WreckingBallOnAChainRegainsEnergy) {
   double gain = 0;
   run_trials(40, [&](Trial& trial) { gain = std::max(gain, measure_wrecking_ball_gain(trial)); });
-  expect_approximation(gain, 0.3);
+  expect_approximation(gain, 0.1);
 }
 
 TEST(EnergyProperty, StruckUnevenPairMovesAsOneOnADampedFloor) {

@@ -174,6 +174,29 @@ bool InvariantChecker::is_jammed(BodyIndex index, BodyIndex kinematic_index) con
   return false;
 }
 
+void InvariantChecker::mark_connected_bodies(std::vector<bool>& is_marked) const {
+  constexpr double kGapMax = 0.02;
+  std::vector<BodyIndex> members;
+  for (BodyIndex index = 0; index < bodies_.size(); ++index) {
+    if (is_marked[index]) {
+      members.push_back(index);
+    }
+  }
+  while (!members.empty()) {
+    const BodyIndex member = members.back();
+    members.pop_back();
+    for (BodyIndex other = 0; other < bodies_.size(); ++other) {
+      if (!is_marked[other] && bodies_[other].type == BodyType::kDynamic &&
+          (jointed_pairs_.contains({member, other}) ||
+           bodies_[other].compute_distance(bodies_[member].position) <
+               bodies_[member].outer_radius + kGapMax)) {
+        is_marked[other] = true;
+        members.push_back(other);
+      }
+    }
+  }
+}
+
 void InvariantChecker::check_step() {
   std::swap(bodies_, previous_bodies_);
   std::vector<double> travels;

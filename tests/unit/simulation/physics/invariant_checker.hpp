@@ -47,6 +47,8 @@ class InvariantChecker {
   [[nodiscard]] double get_energy_gain() const { return energy_rise_ / initial_energy_; }
   /// Returns the greatest speed that the center of a dynamic body has had.
   [[nodiscard]] double get_speed_max() const { return speed_max_; }
+  /// Also marks each dynamic body that joints and nearby dynamic bodies connect to a marked one.
+  void mark_connected_bodies(std::vector<bool>& is_marked) const;
 
  private:
   /// With `is_lower_bound`, omits the oscillation that docs/physics.md states for stiff springs.

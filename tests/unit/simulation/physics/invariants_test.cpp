@@ -1,4 +1,7 @@
+#include <utility>
+
 #include "random_scene.hpp"
+#include "simulation/physics/parameters.hpp"
 
 namespace tickarena::physics {
 namespace {
@@ -81,19 +84,37 @@ void check_absence_of_stalls(Trial& trial) {
   Engine& engine = scene.world.engine;
   InvariantChecker checker(engine);
   uint32_t stalled_step_count = 0;
+  std::vector<Vector2> positions(engine.get_body_index_limit());
+  std::vector<int> unmoved_step_counts(positions.size());
+  int unmoved_step_count_max = 0;
   for (int step = 0; step < 3 * kStepCount; ++step) {
     engine.step();
     checker.check_step();
     stalled_step_count += engine.get_stalled_island_count();
+    // Independent of that counter: a reverted step leaves its island at exactly the same positions.
+    std::vector<bool> is_moving(positions.size());
+    for (BodyIndex index = 0; index < positions.size(); ++index) {
+      const Vector2 position = engine.get_pose(index).position;
+      is_moving[index] = std::exchange(positions[index], position) != position;
+    }
+    checker.mark_connected_bodies(is_moving);
+    for (BodyIndex index = 0; index < positions.size(); ++index) {
+      int& count = unmoved_step_counts[index];
+      count = engine.get_body_state(index).is_awake && !is_moving[index] ? count + 1 : 0;
+      unmoved_step_count_max = std::max(unmoved_step_count_max, count);
+    }
   }
+  // An island at rest would sleep after this many steps.
+  trial.expect_below("unmoved_step_count", unmoved_step_count_max, kRestStepCount + 5);
   trial.expect_below("stalled_step_count", stalled_step_count, 10);
   trial.expect_below("energy_gain", checker.get_energy_gain(), kEnergyGainMax);
 }
 
 TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
-  run_trials(
-      0, {411'710, 420'407, 600'247, 701'549, 702'520, 709'310, 1'002'239, 3'016'460, 4'026'761},
-      check_absence_of_stalls);
+  run_trials(0,
+             {411'710, 420'407, 600'247, 701'549, 702'520, 709'310, 1'002'239, 2'002'347, 3'016'460,
+              4'026'761},
+             check_absence_of_stalls);
 }
 
 TEST(Invariants, StiffSpringOnALongLeverLetsItsLoadSwing) {
@@ -287,7 +308,8 @@ TEST(Invariants, KinematicBodyEjectsNoBodyThatItJams) {
     const double fall_speed = std::sqrt(
         -2 * to_double(scene.world.engine.get_settings().gravity.y) * scene.get_side_length());
     trial.expect_below("speed_ratio",
-                       (run_checked(scene.world, trial).get_speed_max() - fall_speed) / speed, 3);
+                       (run_checked(scene.world, trial).get_speed_max() - fall_speed) / speed,
+                       2.001);
   });
 }
 

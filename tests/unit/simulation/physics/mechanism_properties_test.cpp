@@ -576,11 +576,11 @@ TEST(MechanismProperty, HeavyLoadOnALeverInALoopBarelySpringsBack) {
 }
 
 TEST(Approximation, BeamOfFourHundredWeldsSags) {
-  expect_approximation(measure_beam_sag(400, 0.2, 0.25), 4.8);
+  expect_known_error(measure_beam_sag(400, 0.2, 0.25), 4.8, 0.005);
 }
 
 TEST(Approximation, SmallBodyOnLongLeversGainsEnergy) {
-  expect_approximation(measure_lever_height_gain(3, 50), 0.015);
+  expect_known_error(measure_lever_height_gain(3, 50), 0.015, 0.005);
 }
 
 }  // namespace

@@ -142,9 +142,9 @@ TEST(PendulumBounceProperty, CradleOfUnevenMassesKeepsItsEnergy) {
 }
 
 TEST(Approximation, BodyWithTwoJointsBouncesEarly) {
-  expect_approximation(measure_rebound_error({.length = 10, .angle = 0.103, .speed = 10}, 0,
-                                             /*has_second_rod=*/true),
-                       0.065);
+  expect_known_error(measure_rebound_error({.length = 10, .angle = 0.103, .speed = 10}, 0,
+                                           /*has_second_rod=*/true),
+                     0.065, 0.005);
 }
 
 }  // namespace

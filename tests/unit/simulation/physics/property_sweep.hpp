@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 #include <numbers>
@@ -88,6 +89,12 @@ void run_trials(uint64_t trial_count, std::initializer_list<uint64_t> extra_seed
 inline void expect_approximation(double error, double error_max) {
   testing::Test::RecordProperty("error", fmt::format("{:.3g}", error));
   EXPECT_LT(error, error_max);
+}
+
+/// Also expects that the error fails the `tolerance` of a correct result, as a known issue.
+inline void expect_known_error(double error, double error_max, double tolerance) {
+  expect_approximation(error, error_max);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, tolerance), "tolerance");
 }
 
 inline Angle convert_to_angle(double radians) {

@@ -236,7 +236,7 @@ TEST(Approximation, BodyWithoutRestitutionReboundsFromALargePile) {
     world.engine.step();
     rebound = std::max(rebound, -world.get_sample(projectile).velocity_x / kSpeed);
   }
-  expect_approximation(rebound, 0.035);
+  expect_known_error(rebound, 0.035, 0.02);
 }
 
 /// Throws `lane_count` adjacent balls of 0.1 m, each at two others that are 5 cm apart on a damped
@@ -338,7 +338,7 @@ TEST(Approximation, FarHeavierBoxSinksIntoAPile) {
       }
     }
   }
-  expect_approximation(overlap, 0.095);
+  expect_known_error(overlap, 0.095, 0.02);
 }
 
 TEST(Approximation, WallOnAKinematicBodyIsSoft) {
@@ -350,9 +350,9 @@ TEST(Approximation, WallOnAKinematicBodyIsSoft) {
   expect_approximation(measure_compression(world, top), 0.01);
 }
 
-TEST(Approximation, WallOfThousandsOfBoxesSinks) {
+TEST(SettlingProperty, WallOfThousandsOfBoxesStands) {
   TestWorld world(kSideView);
-  expect_approximation(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.88);
+  EXPECT_LT(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.02);
 }
 
 }  // namespace
