@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "runtime/descriptor_channel.hpp"
 #include "runtime/process_usage.hpp"
 #include "runtime/socket_support.hpp"
@@ -165,7 +167,7 @@ void PortAcceptor::route_connection(FileDescriptor connection, const std::string
   } else if (const auto fallback = parse_host_and_port(options_.fallback_address);
              fallback && fallback->host == server_name) {
     if (relays_.size() >= connection_count_max_ / 2) {
-      relays_.pop_front();
+      relays_.erase(std::ranges::min_element(relays_, {}, &TcpRelay::get_activity_time));
     }
     relays_.emplace_back(reactor_, resolver_, std::move(connection), *fallback, source_ip_address_);
   }

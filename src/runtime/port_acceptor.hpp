@@ -50,7 +50,8 @@ class PortAcceptor {
 
   const SharedPortOptions options_;
   const std::string source_ip_address_;
-  /// For each of `pending_hellos_`, `relays_` and the queues. The oldest entry is closed first.
+  /// For each of `pending_hellos_`, `relays_` and the queues. The oldest entry, or the longest idle
+  /// relay, is closed first.
   const size_t connection_count_max_;
   /// Its address excludes other processes with the same server name.
   FileDescriptor name_lock_;

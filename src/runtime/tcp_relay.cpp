@@ -16,7 +16,8 @@ TcpRelay::TcpRelay(Reactor& reactor, NameResolver& resolver, FileDescriptor clie
                    HostAndPort address, const std::string& source_ip_address)
     : reactor_(reactor),
       client_(std::move(client)),
-      deadline_(std::chrono::steady_clock::now() + kRelayDialTimeout) {
+      activity_time_(std::chrono::steady_clock::now()),
+      deadline_(activity_time_ + kRelayDialTimeout) {
   const auto on_finished = [this](int descriptor, const boost::system::error_code& error) {
     if (error) {
       deadline_ = {};
@@ -42,7 +43,8 @@ void TcpRelay::copy_input() {
   auto& [client, server] = endpoints_;
   const bool is_open = copy_input(client, server) && copy_input(server, client) &&
                        !(client.has_ended && server.has_ended) && deadline_ != Instant{};
-  deadline_ = is_open ? std::chrono::steady_clock::now() + kRelayIdleTimeout : Instant{};
+  activity_time_ = std::chrono::steady_clock::now();
+  deadline_ = is_open ? activity_time_ + kRelayIdleTimeout : Instant{};
   for (const auto& [own, other] : {std::pair{&client, &server}, {&server, &client}}) {
     own->socket->select_events({.input = is_open && own->input.empty() && !own->has_ended,
                                 .room = is_open && !other->input.empty()});

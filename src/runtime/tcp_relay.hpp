@@ -16,6 +16,10 @@ class TcpRelay {
 
   /// True once both directions have ended, or after a failure or timeout.
   [[nodiscard]] bool has_finished(Instant now) const { return now >= deadline_; }
+  /// When it began or last copied input. One that has ended or failed has the earliest time.
+  [[nodiscard]] Instant get_activity_time() const {
+    return deadline_ == Instant{} ? Instant{} : activity_time_;
+  }
 
  private:
   struct Endpoint {
@@ -35,6 +39,7 @@ class TcpRelay {
   FileDescriptor client_;
   std::shared_ptr<TcpDial> dial_;
   std::array<Endpoint, 2> endpoints_;
+  Instant activity_time_;
   Instant deadline_;
 };
 

@@ -95,6 +95,17 @@ class DomainTest(DeploymentTest):
         self.assertEqual(self.fetch_body(self.wait_for_name(DOMAIN, self.hosts[0])), expected)
 
     @run_in_namespaces
+    def test_full_relay_closes_idle_connections_before_an_active_one(self):
+        self.generate_domain()
+        self.start_node(201, prefix=["prlimit", "--nofile=1000"])
+        self.start_node(303)
+        self.wait_for_name(DOMAIN, self.hosts[2])
+        active_connection = self.wait_for_name(DOMAIN, self.hosts[0])
+        for _ in range(30):
+            self.assertIn(b"openapi", self.fetch_body(self.connect_to_name(DOMAIN, self.hosts[0])))
+            self.assertIn(b"openapi", self.fetch_body(active_connection))
+
+    @run_in_namespaces
     def test_bad_and_silent_connections_delay_no_other(self):
         self.generate_domain()
         address = (self.hosts[0], 443)

@@ -7,4 +7,7 @@ Both SDKs now give each of several addresses 2 s for its TCP and TLS handshakes,
 a failure or a status of 500 or more. In Node.js, each request costs a name lookup, and one to a name with several addresses its own connection.
 A browser chooses the address itself.
 
-Tests: sdk/python/tests/test_http.py and tests/e2e/faulty_addresses.test.js.
+The relay of a host whose gateway is down also reset an upload to admit idle connections, because it closed its oldest one. It now closes the longest idle one.
+It cannot see through TLS, so a request that waits long for its response counts as idle.
+
+Tests: tests/operations/test_domain.py, sdk/python/tests/test_http.py and tests/e2e/faulty_addresses.test.js.
