@@ -72,15 +72,44 @@ class ElectionQuotaTest(LastArenaTest):
 
 
 class ConfiguredQuotaTest(AccessTest):
+    ARENA_COUNT = 2
+
     async def test_gateway_applies_its_configured_quota(self):
         cluster = self.cluster
         cluster.kill_nodes(cluster.gateways)
         for node_id in cluster.gateways:
             with cluster.get_configuration_path(node_id).open("a") as file:
-                file.write("arenas_per_teacher = 2\n")
+                file.write(f"arenas_per_teacher = {self.ARENA_COUNT}\n")
         cluster.start_nodes(cluster.gateways)
         await self.wait_for_cluster()
         owner = await self.create_account("ada")
         body = {"name": "a", "scene": {}}
-        errors = [await self.get_error(owner, "POST", "/v1/arenas", body) for _ in range(3)]
-        self.assertEqual(errors, [None, None, "limit_exceeded"])
+        errors = [
+            await self.get_error(owner, "POST", "/v1/arenas", body)
+            for _ in range(self.ARENA_COUNT + 1)
+        ]
+        self.assertEqual(errors, [None] * self.ARENA_COUNT + ["limit_exceeded"])
+
+
+class LargeQuotaTest(ConfiguredQuotaTest):
+    """The quota exceeds the entries of an ordinary query."""
+
+    ARENA_COUNT = 1001
+
+
+class RunningQuotaTest(AccessTest):
+    async def test_arena_that_ran_before_needs_quota_again(self):
+        owner = await self.create_account("ada")
+        first, *others = [await self.create_arena(owner) for _ in range(4)]
+
+        async def set_running(token, arena, keeps_running):
+            body = {"keeps_running": keeps_running}
+            return (await self.request(token, "POST", f"{arena}/settings", body))[0]
+
+        self.assertEqual(await set_running(owner, first, True), 204)
+        self.assertEqual(await set_running(owner, first, False), 204)
+        for arena in others:
+            self.assertEqual(await set_running(self.admin, arena, True), 204)
+        self.assertEqual(await set_running(owner, first, True), 429)
+        self.assertEqual(await set_running(owner, others[0], False), 204)
+        self.assertEqual(await set_running(owner, first, True), 204)

@@ -137,18 +137,33 @@ void DirectoryClient::reserve_entry(const pb::OwnerReservation& reservation,
   pb::OwnerQuery query;
   query.set_owner(reservation.entry().owner());
   query.set_requires_keeps_running(reservation.entry().keeps_running());
-  requester_.send_home_request(
-      query.owner(), std::move(request), [=, this](const Result<pb::ArenaResponse>& response) {
-        if (!response) {
-          callback(tl::unexpected(response.error()));
-        } else if (response->directory_result().is_key_used()) {
-          callback(false);
-        } else if (response->directory_result().is_quota_reached()) {
-          find_arenas(query, {.awaits_tickets = true, .awaits_release = true}, decide_refusal);
-        } else {
-          callback(true);
-        }
-      });
+  query.set_entry_count_max(reservation.entry_count_max() + 1);
+  const auto resolve_other_entries = [=, this](Result<pb::OwnerEntryList> list) {
+    if (!list) {
+      callback(tl::unexpected(list.error()));
+      return;
+    }
+    // The request's own ticket is open, so it would wait for itself.
+    auto& entries = *list->mutable_entries();
+    const auto is_own = [&](const pb::OwnerEntry& entry) {
+      return entry.arena_id() == reservation.entry().arena_id() &&
+             entry.key_hash() == reservation.entry().key_hash();
+    };
+    entries.erase(std::remove_if(entries.begin(), entries.end(), is_own), entries.end());
+    resolve_entries(*list, {.awaits_tickets = true, .awaits_release = true}, decide_refusal);
+  };
+  requester_.send_home_request(query.owner(), std::move(request),
+                               [=, this](const Result<pb::ArenaResponse>& response) {
+                                 if (!response) {
+                                   callback(tl::unexpected(response.error()));
+                                 } else if (response->directory_result().is_key_used()) {
+                                   callback(false);
+                                 } else if (response->directory_result().is_quota_reached()) {
+                                   query_entries(query, resolve_other_entries);
+                                 } else {
+                                   callback(true);
+                                 }
+                               });
 }
 
 void DirectoryClient::query_entries(const pb::OwnerQuery& query,

@@ -17,7 +17,9 @@
 
 /// Each allocator arena holds at least one huge page, so there are few. Unused memory returns to
 /// the kernel within a minute; sooner would split huge pages that the next burst needs.
-const char* malloc_conf = "narenas:4,dirty_decay_ms:60000";
+/// Meanwhile a freed extent of any size is split for small objects; by default one of over 64 times
+/// their slab is not, so that each burst of them would take new memory.
+const char* malloc_conf = "narenas:4,dirty_decay_ms:60000,lg_extent_max_active_fit:20";
 
 namespace tickarena {
 namespace {

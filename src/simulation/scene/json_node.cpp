@@ -12,8 +12,6 @@ using Json = nlohmann::json;
 
 /// The tree is destroyed recursively.
 constexpr size_t kDepthMax = 16;
-/// Bounds the memory of the tree; the largest valid scene has fewer values.
-constexpr size_t kNodeCountMax = 500'000;
 
 struct LineCounter {
   /// A line ends with LF, CR or CR LF.
@@ -117,8 +115,8 @@ class TreeBuilder final : public nlohmann::json_sax<Json> {
   }
 
   bool append_node(JsonNode node) {
-    if (++node_count_ > kNodeCountMax) {
-      error_ = fmt::format("the document has more than {} values", kNodeCountMax);
+    if (++node_count_ > kJsonValueCountMax) {
+      error_ = fmt::format("the document has more than {} values", kJsonValueCountMax);
       return false;
     }
     open_nodes_.back().children.push_back(std::move(node));

@@ -9,6 +9,9 @@
 
 namespace tickarena::scene {
 
+/// Bounds the memory of the tree; the largest valid scene has fewer values.
+inline constexpr size_t kJsonValueCountMax = 500'000;
+
 /// A JSON value that knows its line, which the JSON library's own tree does not.
 struct JsonNode {
   enum class Type : uint8_t { kNull, kBoolean, kNumber, kString, kArray, kObject };

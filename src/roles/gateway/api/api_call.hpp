@@ -27,6 +27,14 @@ struct ApiCall {
   ClientNetworkId student_network_id;
   HttpRequest request;
   Responder respond;
+
+  void hold_until_response(UsageLease lease) {
+    respond = [lease = std::move(lease),
+               respond = std::move(respond)](Result<HttpResponse> response) mutable {
+      lease.reset();
+      respond(std::move(response));
+    };
+  }
 };
 
 using CallPointer = std::shared_ptr<ApiCall>;

@@ -14,6 +14,7 @@
 #include "roles/gateway/api/scene_cost.hpp"
 #include "simulation/formats/command.hpp"
 #include "simulation/physics/engine.hpp"
+#include "simulation/scene/json_node.hpp"
 #include "simulation/scene/scene_document.hpp"
 #include "simulation/world/world.hpp"
 
@@ -23,15 +24,21 @@ namespace {
 using nlohmann::json;
 
 constexpr int kNestingDepthMax = 32;
+/// Those of a scene, and the other fields of its request.
+constexpr size_t kValueCountMax = scene::kJsonValueCountMax + 8;
 constexpr size_t kNameBytesMax = 256;
 constexpr std::chrono::seconds kDefaultTimeToLive = std::chrono::days(7);
 constexpr std::chrono::seconds kTimeToLiveMax = std::chrono::days(400);
 constexpr uint64_t kDefaultParticipantLimit = 100;
 constexpr uint64_t kParticipantLimitMax = 1'000;
 
-/// Runs before parsing, because the JSON library serializes and copies recursively.
-Result<void> check_nesting_depth(ByteView text) {
+/// Runs before parsing, because the JSON library serializes and copies recursively, and its tree
+/// takes about 150 bytes per value.
+Result<void> check_json_structure(ByteView text) {
   int depth = 0;
+  // A value follows each comma, and each opening bracket that does not close at once.
+  size_t value_count = 1;
+  char previous_character = 0;
   bool is_in_string = false;
   for (size_t index = 0; index < text.size() && depth <= kNestingDepthMax; ++index) {
     const char character = text[index];
@@ -41,9 +48,19 @@ Result<void> check_nesting_depth(ByteView text) {
       index += character == '\\' ? 1 : 0;
     } else if (character == '[' || character == '{') {
       ++depth;
+      ++value_count;
     } else if (character == ']' || character == '}') {
       --depth;
+      value_count -= previous_character == '[' || previous_character == '{' ? 1 : 0;
+    } else if (character == ',') {
+      ++value_count;
     }
+    previous_character =
+        static_cast<unsigned char>(character) > ' ' ? character : previous_character;
+  }
+  if (value_count > kValueCountMax) {
+    return make_error(ErrorCode::kTooLarge, "the body has {} JSON values; the maximum is {}",
+                      value_count, scene::kJsonValueCountMax);
   }
   if (depth > kNestingDepthMax) {
     return make_error(ErrorCode::kTooLarge, "the body is nested more than {} levels deep",
@@ -79,7 +96,7 @@ class RepeatedFieldFinder final : public nlohmann::detail::json_sax_acceptor<jso
 };
 
 Result<json> parse_object(ByteView body, std::initializer_list<std::string_view> field_names) {
-  TICKARENA_RETURN_IF_ERROR(check_nesting_depth(body));
+  TICKARENA_RETURN_IF_ERROR(check_json_structure(body));
   json object;
   try {
     object = json::parse(body);
@@ -184,10 +201,11 @@ Result<std::string> read_idempotency_key(const json& object, ByteView body, uint
   });
 }
 
-Result<Bytes> read_scene(const json& object, physics::EngineVersion engine_version) {
-  const json& document = object.at("scene");
-  Result<Bytes> bytes =
-      scene::compile_scene(document.is_string() ? document.get<std::string>() : document.dump());
+/// Frees `document` before the scene's parser builds a tree of its own.
+Result<Bytes> read_scene(json document, physics::EngineVersion engine_version) {
+  const std::string text = document.is_string() ? document.get<std::string>() : document.dump();
+  document = nullptr;
+  Result<Bytes> bytes = scene::compile_scene(text);
   if (!bytes || engine_version == physics::kEngineVersion) {
     return bytes;
   }
@@ -354,8 +372,7 @@ Result<uint64_t> parse_query_integer(const HttpRequest& request, std::string_vie
 
 Result<pb::CreateArenaRequest> parse_create_request(ByteView body,
                                                     physics::EngineVersion engine_version) {
-  const Result<json> object =
-      parse_object(body, {"name", "scene", "checkpoint", "idempotency_key"});
+  Result<json> object = parse_object(body, {"name", "scene", "checkpoint", "idempotency_key"});
   TICKARENA_RETURN_IF_ERROR(object);
   const Result<std::string> name = read_new_name(*object);
   TICKARENA_RETURN_IF_ERROR(name);
@@ -365,8 +382,9 @@ Result<pb::CreateArenaRequest> parse_create_request(ByteView body,
     return make_error(ErrorCode::kInvalidArgument,
                       "the body must have either the field scene or the field checkpoint");
   }
-  Result<Bytes> scene =
-      object->contains("scene") ? read_scene(*object, engine_version) : read_checkpoint(*object);
+  Result<Bytes> scene = object->contains("scene")
+                            ? read_scene(std::move(object->at("scene")), engine_version)
+                            : read_checkpoint(*object);
   TICKARENA_RETURN_IF_ERROR(scene);
   pb::CreateArenaRequest request;
   request.set_name(*name);

@@ -10,7 +10,8 @@ namespace tickarena {
 namespace {
 
 /// Creations in progress; a further one fails with kOverloaded.
-constexpr size_t kCreationCountMax = 256;
+/// The trees of a JSON body take up to 60 times its size, so larger ones are parsed one at a time.
+constexpr size_t kConcurrentBodyBytesMax = 64 << 10;
 constexpr uint64_t kDefaultListSize = 100;
 constexpr uint64_t kListSizeMax = 1'000;
 
@@ -61,27 +62,40 @@ Result<void> ArenaEndpoints::create_arena(const CallPointer& call) {
   if (cluster_.find_leader(kControllerPartitionId)) {
     TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
   }
-  if (creation_count_ >= kCreationCountMax) {
-    return make_error(ErrorCode::kOverloaded, "the gateway is creating its maximum of {} arenas",
-                      kCreationCountMax);
+  const Result<UsageLease> lease = creation_limiter_.acquire(call->claims);
+  TICKARENA_RETURN_IF_ERROR(lease);
+  call->hold_until_response(*lease);
+  if (call->request.body.size() <= kConcurrentBodyBytesMax) {
+    parse_creation(call, [] {});
+    return {};
   }
-  ++creation_count_;
-  call->respond = [this, respond = std::move(call->respond)](Result<HttpResponse> response) {
-    --creation_count_;
-    respond(std::move(response));
-  };
-  const auto creation = std::make_shared<Result<pb::CreateArenaRequest>>();
-  environment_.run_task(
-      TaskQueue::kBackground, environment_.get_time(),
-      [creation, body = std::move(call->request.body),
-       engine_version = cluster_.get_formats().engine_version] {
-        *creation = api::parse_create_request(body, engine_version);
-      },
-      [this, call, creation] {
-        *creation ? creator_.submit_creation(call, std::move(**creation))
-                  : call->respond(tl::unexpected(creation->error()));
-      });
+  large_creations_.emplace(call->request.body.size(), call);
+  if (!is_parsing_large_creation_) {
+    parse_next_large_creation();
+  }
   return {};
+}
+
+void ArenaEndpoints::parse_next_large_creation() {
+  is_parsing_large_creation_ = !large_creations_.empty();
+  if (is_parsing_large_creation_) {
+    parse_creation(large_creations_.extract(large_creations_.begin()).mapped(),
+                   [this] { parse_next_large_creation(); });
+  }
+}
+
+void ArenaEndpoints::parse_creation(const CallPointer& call, Task on_parsed) {
+  run_in_background<pb::CreateArenaRequest>(
+      environment_,
+      [body = std::move(call->request.body),
+       engine_version = cluster_.get_formats().engine_version] {
+        return api::parse_create_request(body, engine_version);
+      },
+      [this, call, on_parsed = std::move(on_parsed)](Result<pb::CreateArenaRequest> creation) {
+        on_parsed();
+        creation ? creator_.submit_creation(call, std::move(*creation))
+                 : call->respond(tl::unexpected(creation.error()));
+      });
 }
 
 Result<void> ArenaEndpoints::list_arenas(const CallPointer& call) {

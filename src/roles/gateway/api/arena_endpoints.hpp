@@ -26,6 +26,9 @@ class ArenaEndpoints {
   Result<void> delete_arena(const CallPointer& call);
 
  private:
+  void parse_next_large_creation();
+  /// Compiles the scene in the background, and submits the creation.
+  void parse_creation(const CallPointer& call, Task on_parsed);
   /// Lists from the index of the owner's home partition.
   void list_owned_arenas(const CallPointer& call, const pb::ListArenasRequest& list);
   /// Lists from all partitions.
@@ -38,7 +41,11 @@ class ArenaEndpoints {
   ControllerRequester& controller_;
   ArenaCreator& creator_;
   OwnerQuotas quotas_;
-  size_t creation_count_ = 0;
+  UsageLimiter creation_limiter_{
+      {.resource_name = "creations", .capacity = 512, .teacher_max = 256}};
+  /// By the size of the body. The shares of request bodies bound their number.
+  std::multimap<size_t, CallPointer> large_creations_;
+  bool is_parsing_large_creation_ = false;
 };
 
 /// Responds with 204 once the leader has applied `request`, which deletes something that existed.

@@ -155,7 +155,9 @@ Result<BodyPolicy> HttpApi::admit_body(const HttpRequest& request,
   if (route.is_body_streamed || size <= kSmallBodyBytesMax) {
     return BodyPolicy{route.body_bytes_max, route.is_body_streamed};
   }
-  return upload_limiter_.acquire(call->claims, size).map([&](const UsageLease& lease) {
+  UsageLimiter& limiter =
+      call->claims.role < Role::kTeacher ? student_upload_limiter_ : upload_limiter_;
+  return limiter.acquire(call->claims, size).map([&](const UsageLease& lease) {
     return BodyPolicy{.bytes_max = route.body_bytes_max, .lease = lease};
   });
 }

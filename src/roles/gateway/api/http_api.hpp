@@ -38,6 +38,12 @@ class HttpApi {
   UsageLimiter request_limiter_;
   UsageLimiter upload_limiter_{
       {.resource_name = "bytes of request bodies", .capacity = 96 << 20, .teacher_max = 24 << 20}};
+  /// Students' uploads are counted before their leader has checked for a removal.
+  UsageLimiter student_upload_limiter_{{.resource_name = "bytes of request bodies",
+                                        .capacity = 96 << 20,
+                                        .identity_max = 2 << 20,
+                                        .link_max = 24 << 20,
+                                        .teacher_max = 48 << 20}};
   UsageLimiter response_limiter_{{.resource_name = "bytes of unread responses",
                                   .capacity = 256 << 20,
                                   .identity_max = 64 << 20,

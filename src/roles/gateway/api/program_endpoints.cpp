@@ -125,11 +125,7 @@ void ProgramEndpoints::load_listing(const CallPointer& call, StoreCallback on_lo
     call->respond(tl::unexpected(lease.error()));
     return;
   }
-  call->respond = [lease = *lease,
-                   respond = std::move(call->respond)](Result<HttpResponse> response) mutable {
-    lease.reset();
-    respond(std::move(response));
-  };
+  call->hold_until_response(*lease);
   query_programs(call, {}, std::move(on_loaded));
 }
 

@@ -18,6 +18,8 @@ constexpr size_t kNameBytesMax = 256;
 constexpr size_t kOwnerBytesMax = 128;
 constexpr size_t kIdempotencyKeyBytesMax = 128;
 constexpr uint32_t kListedArenaCountMax = 1000;
+/// Above the highest quota.
+constexpr uint32_t kOwnerEntryCountMax = 16'384;
 /// Leaves the log room for ticks. Further requests are refused with kOverloaded.
 constexpr size_t kProposedBytesMax = size_t{8} << 20;
 /// A larger request waits in the BulkProposer if the uncommitted ones would exceed its rate.
@@ -536,7 +538,10 @@ Result<pb::ArenaResponse> ArenaService::read_directory(const pb::ArenaRequest& r
   }
   const DirectoryState& directory = context_.state.get_directory();
   TICKARENA_RETURN_IF_ERROR(directory.check_is_home(request.owner_query().owner()));
-  entries = directory.get_index().select_entries(request.owner_query(), kListedArenaCountMax);
+  const uint32_t count_max = std::clamp(request.owner_query().entry_count_max(),
+                                        kListedArenaCountMax, kOwnerEntryCountMax);
+  entries =
+      directory.get_index().select_entries(request.owner_query(), static_cast<int>(count_max));
   entries.set_home_partition_id(context_.partition_id.value);
   return response;
 }

@@ -34,7 +34,7 @@ Result<pb::DirectoryChangeResult> DirectoryState::apply_change(const pb::Directo
       }
       break;
     case pb::DirectoryChange::kReservation:
-      return reserve_entry(change.reservation(), change.entry_version());
+      return reserve_entry(change.reservation(), change.entry_version(), entry_version);
     case pb::DirectoryChange::kRelease:
       release_entries(change.release());
       break;
@@ -104,18 +104,21 @@ Result<void> DirectoryState::check_is_home(std::string_view owner) const {
 }
 
 Result<pb::DirectoryChangeResult> DirectoryState::reserve_entry(
-    const pb::OwnerReservation& reservation, uint32_t version) {
+    const pb::OwnerReservation& reservation, uint32_t version, uint32_t format_version) {
   const pb::OwnerEntry& entry = reservation.entry();
   TICKARENA_RETURN_IF_ERROR(check_is_home(entry.owner()));
   pb::DirectoryChangeResult result;
   const std::optional<pb::OwnerEntry> stored = index_.find_entry(OwnerIndex::get_key(entry));
-  if (!stored || (entry.keeps_running() && !stored->keeps_running())) {
+  const bool is_counted = stored && (stored->keeps_running() || !entry.keeps_running());
+  // An entry keeps its flag after the setting is cleared, and an admin may have set others since.
+  if (!is_counted || (entry.keeps_running() && format_version >= 4)) {
     pb::OwnerQuery query;
     query.set_owner(entry.owner());
     query.set_requires_keeps_running(entry.keeps_running());
     const auto count_max = static_cast<int>(reservation.entry_count_max());
-    result.set_is_quota_reached(count_max != 0 &&
-                                index_.select_entries(query, count_max - 1).has_more());
+    result.set_is_quota_reached(
+        count_max != 0 &&
+        index_.select_entries(query, count_max - (is_counted ? 0 : 1)).has_more());
     query.add_key_hashes(entry.key_hash());
     result.set_is_key_used(reservation.requires_unused_key() &&
                            index_.select_entries(query, 0).has_more());

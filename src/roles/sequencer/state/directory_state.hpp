@@ -45,7 +45,7 @@ class DirectoryState {
 
  private:
   Result<pb::DirectoryChangeResult> reserve_entry(const pb::OwnerReservation& reservation,
-                                                  uint32_t version);
+                                                  uint32_t version, uint32_t format_version);
   void merge_entry(pb::OwnerEntry entry, uint32_t version);
   void release_entries(const pb::OwnerRelease& release);
   void fence_home(const pb::HomeRange& range);
