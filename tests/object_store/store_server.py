@@ -36,12 +36,19 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         store.request_count += 1
         store.upload_bytes_max = max(store.upload_bytes_max, len(body))
-        time.sleep(store.latency_s)
+        time.sleep(store.latency_s + len(body) / store.upload_bytes_per_s)
         if fault == "down":
             self.close_connection = True
             return
         if fault == "full" and self.command == "PUT":
             self.send_body(507, b"<Error><Code>XMinioStorageFull</Code></Error>")
+            return
+        if self.command == "PUT" and "Content-MD5" not in self.headers:
+            # As a bucket with Object Lock answers. MinIO verifies the value.
+            self.send_body(400, b"<Error><Code>InvalidRequest</Code></Error>")
+            return
+        if fault == "flaky" and store.request_count % 2:
+            self.send_body(500, b"<Error><Code>InternalError</Code></Error>")
             return
         if fault in PROXY_REPLIES:
             self.send_body(*PROXY_REPLIES[fault])
@@ -81,11 +88,12 @@ class StoreServer(http.server.ThreadingHTTPServer):
         self.access_key_id, self.secret = secrets.token_hex(10), secrets.token_hex(20)
         self.credentials_path = directory / "store.credentials"
         self.credentials_path.write_text(f"{self.access_key_id}:{self.secret}\n")
-        # One of "", "down", "full", "wrong_bytes" and the keys of PROXY_REPLIES.
+        # One of "", "down", "full", "flaky", "wrong_bytes" and the keys of PROXY_REPLIES.
         self.fault = ""
         # Replaced with zeros in every response.
         self.damaged_bytes = b""
         self.latency_s = 0.0
+        self.upload_bytes_per_s = float("inf")
         self.request_count = self.upload_bytes_max = 0
         self.tls_context: ssl.SSLContext | None = None
         with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -5,10 +5,11 @@ import os
 import random
 import shutil
 import socket
+import subprocess
 import unittest.mock
 
 from backup_fixture import BackupClusterTest, read_files
-from fixture import BINARY, wait_until
+from fixture import BINARY, REPOSITORY, wait_until
 from harness.cluster import Cluster
 from store_server import PROXY_REPLIES, StoreServer
 
@@ -207,7 +208,11 @@ class ObjectStoreTest(BackupClusterTest):
         _, output = await cluster.run_command(*command, cluster.directory / "refused")
         self.assertIn("--config", output["error"]["message"])
         options = self.backup_directory, "--config", cluster.get_configuration_path(1)
+        self.store.fault = "down"
+        self.assertEqual((await cluster.run_command(*command, *options))[0], 1)
+        self.store.fault = "flaky"
         self.assertEqual((await cluster.run_command(*command, *options))[0], 0)
+        self.store.fault = ""
         summary = await self.check_command("restore", self.backup_directory)
         new_id = summary["changed_ids"][0]["new_id"]
         self.assertEqual(await self.check_command("replay", f"{new_id}:1"), replay)
@@ -257,6 +262,28 @@ class ObjectStoreTest(BackupClusterTest):
         # Above this size, libcurl waits for the status 100.
         self.assertGreater(self.store.upload_bytes_max, 1 << 20)
         self.assertEqual(await self.check_command("replay", f"{arena_id}:5"), replay)
+
+    @unittest.expectedFailure
+    async def test_sequencers_with_wrong_clocks_read_evicted_arenas(self) -> None:
+        """A known issue: requests are signed with the local time."""
+        (arena_id,) = await self.create_arenas(1)
+        await self.wait_for_eviction(arena_id)
+        library = self.cluster.directory / "clock_offset.so"
+        source = REPOSITORY / "tests/regression/clock_offset.cpp"
+        options = "-shared", "-fPIC", "-DCLOCK_OFFSET_S=-1200"
+        subprocess.run(["g++", *options, "-o", library, source], check=True)
+        self.cluster.kill_nodes(self.cluster.sequencers)
+        self.cluster.start_nodes(self.cluster.sequencers, ["env", f"LD_PRELOAD={library}"])
+        await self.start_cluster()
+        await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}")
+
+    async def test_pack_is_uploaded_over_a_narrow_link(self) -> None:
+        self.store.upload_bytes_per_s = 12_000
+        body = {"name": "a", "scene": {"kind": "field", "bodies": 4000}}
+        arena_id = (await self.call(self.admin, "POST", "/v1/arenas", body))["id"]
+        await self.pause_arena(arena_id)
+        await self.wait_for_eviction(arena_id)
+        self.assertGreater(self.store.upload_bytes_max / self.store.upload_bytes_per_s, 6)
 
     async def test_environment_supplies_no_proxy(self):
         proxy = self.enterContext(socket.create_server(("127.0.0.1", 0)))

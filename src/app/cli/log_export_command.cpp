@@ -1,11 +1,32 @@
 #include "app/cli/log_export_command.hpp"
 
+#include <thread>
+
 #include "app/cli/table.hpp"
 #include "app/offline/log_export.hpp"
 #include "base/config_file.hpp"
 #include "runtime/s3/s3_client.hpp"
 
 namespace tickarena::cli {
+namespace {
+
+/// The delay doubles, so the attempts span 6 s.
+constexpr int kReadAttemptCountMax = 6;
+constexpr Duration kFirstReadRetryDelay = 200ms;
+
+Result<Bytes> read_with_retries(const std::shared_ptr<S3Client>& client, const ObjectRange& range) {
+  Duration delay = kFirstReadRetryDelay;
+  for (int attempt = 1;; ++attempt, delay *= 2) {
+    Result<Bytes> content = client->read_range(range, /*is_urgent=*/false);
+    if (content || content.error().code != ErrorCode::kUnavailable ||
+        attempt == kReadAttemptCountMax) {
+      return content;
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+}  // namespace
 
 Result<void> run_log_export(const StorageOptions& options, const std::string& backup_path,
                             const std::string& config_file, bool prints_json) {
@@ -18,7 +39,7 @@ Result<void> run_log_export(const StorageOptions& options, const std::string& ba
     }
     auto client = S3Client::create(config->object_store);
     TICKARENA_RETURN_IF_ERROR(client);
-    read_range = std::bind_front(&S3Client::read_range, std::shared_ptr(std::move(*client)));
+    read_range = std::bind_front(read_with_retries, std::shared_ptr(std::move(*client)));
   }
   const Result<LogExport> result = export_logs(
       options.directory, backup_path,

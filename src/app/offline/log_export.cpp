@@ -175,8 +175,11 @@ Result<LogExport> export_logs(const fs::path& source, const std::string& backup_
   }
   Result<BackupDirectory> backup = BackupDirectory::open(backup_path, /*may_create=*/true);
   TICKARENA_RETURN_IF_ERROR(backup);
-  if (const auto manifest = backup->read_manifest();
-      manifest || manifest.error().code != ErrorCode::kNotFound || backup->is_complete()) {
+  // An interrupted export has listed no arena yet, and may be repeated.
+  const Result<BackupManifest> manifest = backup->read_manifest();
+  const bool is_unused = manifest ? manifest->is_export && manifest->revisions.empty()
+                                  : manifest.error().code == ErrorCode::kNotFound;
+  if (!is_unused || backup->is_complete()) {
     return make_error(ErrorCode::kConflict, "{} holds a backup already; use an empty directory",
                       backup_path);
   }

@@ -28,8 +28,10 @@ ArenaRequester::ArenaRequester(Environment& environment, PeerNetwork& network,
 }
 
 void ArenaRequester::send_request(PartitionId partition_id, pb::ArenaRequest request,
-                                  Callback callback) {
-  add_request(partition_id, {.request = std::move(request), .callback = std::move(callback)});
+                                  Callback callback, Task on_store_failure) {
+  add_request(partition_id, {.request = std::move(request),
+                             .callback = std::move(callback),
+                             .on_store_failure = std::move(on_store_failure)});
 }
 
 void ArenaRequester::send_home_request(std::string_view owner, pb::ArenaRequest request,
@@ -97,6 +99,9 @@ void ArenaRequester::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVi
           get_next_home(*pending.owner_slot, {pending.request.partition_id()}).value);
     }
     next_retry_time_ = std::min(next_retry_time_, environment_.get_time() + kRetryDelay);
+    if (pending.on_store_failure && is_object_store_error(pending.refusal_message)) {
+      pending.on_store_failure();
+    }
     return;
   }
   const Callback callback = std::move(pending_.extract(entry).mapped().callback);

@@ -225,25 +225,29 @@ void PartitionLeader::finish_entry() {
 void PartitionLeader::open_session(NodeId gateway_id, const pb::OpenSession& request) {
   context_.node.connections.add(gateway_id, request);
   get_roster_service().add_client_node(gateway_id);
-  if (const ArenaId arena_id{request.arena_id()};
-      archiver_.use_arena(arena_id) ||
-      !archiver_.defer_request(arena_id, [=, this] { propose_opening(gateway_id, request); })) {
-    propose_opening(gateway_id, request);
+  continue_opening(gateway_id, request);
+}
+
+void PartitionLeader::continue_opening(NodeId gateway_id, const pb::OpenSession& request) {
+  const ArenaId arena_id{request.arena_id()};
+  // The client of a deferred request may have left.
+  SessionConnection* connection = context_.node.connections.find(gateway_id, request.handle());
+  if (connection == nullptr || connection->arena_id != arena_id) {
+    return;
   }
+  if (!archiver_.use_arena(arena_id, /*wakes=*/true) &&
+      archiver_.defer_request(arena_id, [=, this] { continue_opening(gateway_id, request); })) {
+    return;
+  }
+  if (const Result<void> result = check_can_wake(context_.state, context_.blobs, arena_id);
+      !result) {
+    context_.node.connections.close(*connection, result.error());
+    return;
+  }
+  propose_opening(gateway_id, request);
 }
 
 void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& request) {
-  if (const Result<void> result =
-          check_can_wake(context_.state, context_.blobs, {request.arena_id()});
-      !result) {
-    // The client of a deferred request may have left.
-    if (SessionConnection* connection =
-            context_.node.connections.find(gateway_id, request.handle());
-        connection != nullptr && connection->arena_id.value == request.arena_id()) {
-      context_.node.connections.close(*connection, result.error());
-    }
-    return;
-  }
   pb::SessionOpening& opening =
       *context_.add_record({request.arena_id()}).mutable_session_opening();
   opening.set_gateway_node_id(gateway_id.value);
@@ -275,7 +279,7 @@ void PartitionLeader::continue_watch(NodeId router_id, ArenaId arena_id, int64_t
   if (watch == last) {
     return;
   }
-  if (archiver_.use_arena(arena_id)) {
+  if (archiver_.use_arena(arena_id, /*wakes=*/true)) {
     deferred_watches_.erase(watch);
     answer_watch(router_id, arena_id, watched_at_ns);
   } else if (!archiver_.defer_request(

@@ -76,6 +76,7 @@ class PartitionLeader final : public StateObserver {
   void on_tick_committed(const pb::ArenaRecord& arena, const pb::LoggedTick& tick) override;
 
   LiveArena& wake_arena(const pb::ArenaRecord& arena);
+  void continue_opening(NodeId gateway_id, const pb::OpenSession& request);
   void propose_opening(NodeId gateway_id, const pb::OpenSession& request);
   /// Answers a watch that was not cancelled, once the arena is loaded.
   void continue_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns);

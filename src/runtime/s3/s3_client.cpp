@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 #include <fmt/format.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
@@ -14,9 +15,11 @@ namespace tickarena {
 namespace {
 
 constexpr long kConnectTimeoutMs = 3000;
-/// A request fails after this long, plus the time of its bytes at kTransferBytesPerMsMin.
+/// A request fails after this long, plus the time of its bytes at one of the two rates. Uploads and
+/// their read-backs have the lower one, because dozens of them may share a narrow link.
 constexpr long kRequestTimeoutMs = 4000;
-constexpr size_t kTransferBytesPerMsMin = 256;
+constexpr size_t kUrgentBytesPerMsMin = 256;
+constexpr size_t kBulkBytesPerMsMin = 8;
 constexpr size_t kErrorBodyBytesMax = 16 << 10;
 constexpr size_t kErrorCodeBytesMax = 64;
 constexpr size_t kCredentialBytesMax = 1024;
@@ -51,6 +54,17 @@ std::string compute_sha256_text(ByteView content) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
+/// Returns the value of the header Content-MD5, without which a bucket with Object Lock refuses a
+/// PUT.
+std::string compute_md5_text(ByteView content) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned size = 0;
+  EVP_Digest(content.data(), content.size(), digest.data(), &size, EVP_md5(), nullptr);
+  std::array<unsigned char, size_t{2} * EVP_MAX_MD_SIZE> text{};
+  return {text.begin(),
+          text.begin() + EVP_EncodeBlock(text.data(), digest.data(), static_cast<int>(size))};
+}
+
 /// Returns only the error code, because the rest of `body` can contain the access key id.
 std::string parse_error_code(std::string_view body) {
   constexpr std::string_view kTag = "<Code>";
@@ -72,6 +86,7 @@ struct S3Client::Request {
   /// A `size` of 0 requests no range.
   uint64_t offset = 0;
   uint64_t size = 0;
+  bool is_urgent = false;
 };
 
 struct S3Client::Response {
@@ -105,9 +120,9 @@ Result<void> S3Client::put_object(const std::string& key, ByteView content) {
   return send_request({"PUT", key, content}).map([](const Response& /*response*/) {});
 }
 
-Result<Bytes> S3Client::read_range(const ObjectRange& range) {
-  Result<Response> response =
-      send_request({"GET", range.key, {}, range.offset, range.size}, kUnsatisfiableRangeStatus);
+Result<Bytes> S3Client::read_range(const ObjectRange& range, bool is_urgent) {
+  Result<Response> response = send_request(
+      {"GET", range.key, {}, range.offset, range.size, is_urgent}, kUnsatisfiableRangeStatus);
   TICKARENA_RETURN_IF_ERROR(response);
   if (response->status == kUnsatisfiableRangeStatus &&
       parse_error_code(response->body) == "InvalidRange") {
@@ -185,6 +200,7 @@ Result<S3Client::Response> S3Client::run_transfer(CURL* handle, const Request& r
   };
   if (!request.content.empty()) {
     add_header("Content-Type: application/octet-stream");
+    add_header("Content-MD5: " + compute_md5_text(request.content));
     set_option(CURLOPT_POSTFIELDS, request.content.data());
     set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.content.size()));
   }
@@ -199,7 +215,8 @@ Result<S3Client::Response> S3Client::run_transfer(CURL* handle, const Request& r
   set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
   set_option(CURLOPT_TIMEOUT_MS,
              kRequestTimeoutMs + static_cast<long>((request.content.size() + request.size) /
-                                                   kTransferBytesPerMsMin));
+                                                   (request.is_urgent ? kUrgentBytesPerMsMin
+                                                                      : kBulkBytesPerMsMin)));
   if (!config_.ca_file.empty()) {
     set_option(CURLOPT_CAINFO, config_.ca_file.c_str());
     set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));

@@ -22,7 +22,7 @@ class S3Client {
   ~S3Client();
 
   Result<void> put_object(const std::string& key, ByteView content);
-  Result<Bytes> read_range(const ObjectRange& range);
+  Result<Bytes> read_range(const ObjectRange& range, bool is_urgent);
   Result<void> delete_object(const std::string& key);
   /// Makes the running requests, and all later ones, fail within a second.
   void cancel_requests() { is_cancelled_ = true; }

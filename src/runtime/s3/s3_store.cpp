@@ -37,8 +37,8 @@ void S3Store::put_object(const std::string& key, std::shared_ptr<const Bytes> co
 
 void S3Store::read_range(const ObjectRange& range, bool is_urgent, ReadCallback on_read) {
   run_request(
-      is_urgent ? urgent_pool_ : bulk_pool_, [=, this] { return client_->read_range(range); },
-      std::move(on_read));
+      is_urgent ? urgent_pool_ : bulk_pool_,
+      [=, this] { return client_->read_range(range, is_urgent); }, std::move(on_read));
 }
 
 void S3Store::delete_object(const std::string& key, Callback on_finished) {

@@ -1,5 +1,7 @@
 #include "roles/gateway/jobs/export_jobs.hpp"
 
+#include <utility>
+
 #include "history/experiment/experiment_file.hpp"
 #include "simulation/replay/logged_ticks.hpp"
 
@@ -38,10 +40,13 @@ Result<void> ExportJobs::export_page(const TokenClaims& caller,
   return limiter_.acquire(caller).map([&](const UsageLease& lease) {
     add_turn({request.arena_id()},
              [this, request, lease, callback = std::move(callback)](const Task& end_turn) {
-               request_page(requester_, request, [lease, callback, end_turn](Result<Bytes> page) {
-                 end_turn();
-                 callback(std::move(page));
-               });
+               request_page(
+                   requester_, request,
+                   [lease, callback, end_turn](Result<Bytes> page) {
+                     end_turn();
+                     callback(std::move(page));
+                   },
+                   end_turn);
              });
   });
 }
@@ -72,7 +77,7 @@ void ExportJobs::read_part(const std::shared_ptr<Export>& job,
             callback(std::move(part));
           });
     };
-    request_page(requester_, job->source.make_request(job->next_tick), encode_page);
+    request_page(requester_, job->source.make_request(job->next_tick), encode_page, end_turn);
   });
 }
 
@@ -87,7 +92,10 @@ void ExportJobs::start_turns(TurnQueue& queue) {
     const Turn turn = std::move(queue.waiting_turns.front());
     queue.waiting_turns.pop_front();
     ++queue.running_count;
-    turn([this, &queue] {
+    turn([this, &queue, has_ended = std::make_shared<bool>(false)] {
+      if (std::exchange(*has_ended, true)) {
+        return;
+      }
       environment_.post([this, &queue] {
         --queue.running_count;
         start_turns(queue);

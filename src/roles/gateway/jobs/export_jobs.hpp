@@ -25,7 +25,8 @@ class ExportJobs {
 
  private:
   struct Export;
-  /// Gets a function that it must call once, to end its turn.
+  /// Gets a function that it must call to end its turn, at the latest when the object store fails,
+  /// so that local history does not wait for the store. Further calls have no effect.
   using Turn = std::function<void(const Task& end_turn)>;
 
   struct TurnQueue {

@@ -15,14 +15,15 @@ pb::ExportHistoryRequest HistoryOrigin::make_request(Tick first_tick,
 }
 
 void request_page(ArenaRequester& requester, const pb::ExportHistoryRequest& history,
-                  ResultCallback<Bytes> callback) {
+                  ResultCallback<Bytes> callback, Task on_store_failure) {
   pb::ArenaRequest request;
   *request.mutable_export_history() = history;
   requester.send_request(
       get_partition_id({history.arena_id()}), std::move(request),
       [callback = std::move(callback)](Result<pb::ArenaResponse> response) {
         callback(response.map([](auto& page) { return std::move(*page.mutable_history()); }));
-      });
+      },
+      std::move(on_store_failure));
 }
 
 Result<pb::HistoryPage> parse_page(ByteView bytes, Tick last_tick) {

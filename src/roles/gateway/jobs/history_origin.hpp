@@ -18,7 +18,7 @@ struct HistoryOrigin {
 
 /// Produces a serialized HistoryPage.
 void request_page(ArenaRequester& requester, const pb::ExportHistoryRequest& history,
-                  ResultCallback<Bytes> callback);
+                  ResultCallback<Bytes> callback, Task on_store_failure = {});
 
 /// Returns a page that has ticks, unless it begins after `last_tick`.
 Result<pb::HistoryPage> parse_page(ByteView bytes, Tick last_tick);

@@ -31,16 +31,23 @@ ArenaArchiver::ArenaArchiver(LeaderContext& context, const LiveArenas& live_aren
                              BulkProposer& bulk_proposer)
     : context_(context), live_arenas_(live_arenas), bulk_proposer_(bulk_proposer) {}
 
-bool ArenaArchiver::use_arena(ArenaId arena_id) {
-  if (moving_arena_ids_.contains(arena_id) || can_load(arena_id) || needs_recheck(arena_id)) {
+bool ArenaArchiver::is_record_ready(ArenaId arena_id) const {
+  return !moving_arena_ids_.contains(arena_id) && !can_load(arena_id) && !needs_recheck(arena_id);
+}
+
+bool ArenaArchiver::use_arena(ArenaId arena_id, bool wakes) {
+  if (!is_record_ready(arena_id)) {
     return false;
   }
   // The next sweep that finds the arena unused starts its delay.
   use_times_.erase(arena_id);
-  return true;
+  return !wakes || prefetcher_.is_ready(arena_id);
 }
 
 bool ArenaArchiver::defer_request(ArenaId arena_id, Task request, FailureHandler on_failed) {
+  if (is_record_ready(arena_id)) {
+    return prefetcher_.defer_request(arena_id, {std::move(request), std::move(on_failed)});
+  }
   if (deferred_request_count_ >= kDeferredRequestCountMax) {
     return false;
   }
@@ -127,6 +134,7 @@ void ArenaArchiver::finish_change(ArenaId arena_id) {
 }
 
 void ArenaArchiver::sweep_arenas() {
+  prefetcher_.run_maintenance();
   // Repeats the loads that failed, and ends the wait for a deleted arena or a lost record.
   for (auto entry = deferred_requests_.begin(); entry != deferred_requests_.end();) {
     if (const ArenaId arena_id = (entry++)->first; !moving_arena_ids_.contains(arena_id)) {

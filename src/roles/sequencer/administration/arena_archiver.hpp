@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "roles/sequencer/administration/bulk_proposer.hpp"
+#include "roles/sequencer/administration/wake_prefetcher.hpp"
 #include "roles/sequencer/leadership/leader_context.hpp"
 #include "roles/sequencer/leadership/live_arena.hpp"
 
@@ -21,9 +22,11 @@ class ArenaArchiver {
 
   /// Marks the arena as used. Returns false if a request for it must be deferred, because it is
   /// archived or about to be, or because its lost objects may be back.
-  [[nodiscard]] bool use_arena(ArenaId arena_id);
-  /// Runs `request` once use_arena() would return true. Returns false, and drops `request`, if too
-  /// many are waiting. If the object store fails, a non-empty `on_failed` runs instead.
+  /// A request that `wakes` the arena also waits for its WakePrefetcher.
+  [[nodiscard]] bool use_arena(ArenaId arena_id, bool wakes = false);
+  /// Follows a use_arena() that returned false. Runs `request` when that may have changed, so one
+  /// that wakes must call it again. Returns false, and drops `request`, if too many are waiting. If
+  /// the object store fails, a non-empty `on_failed` runs instead.
   [[nodiscard]] bool defer_request(ArenaId arena_id, Task request, FailureHandler on_failed = {});
   /// Follows an applied archival or load, whether or not it had an effect.
   void finish_change(ArenaId arena_id);
@@ -43,6 +46,7 @@ class ArenaArchiver {
 
   /// Returns true if the arena is archived and its record is not lost.
   [[nodiscard]] bool can_load(ArenaId arena_id) const;
+  [[nodiscard]] bool is_record_ready(ArenaId arena_id) const;
   /// A request for a stopped arena is refused only for a loss that a recent read has confirmed.
   [[nodiscard]] bool needs_recheck(ArenaId arena_id) const;
   void load_arena(ArenaId arena_id);
@@ -62,6 +66,7 @@ class ArenaArchiver {
   LeaderContext& context_;
   const LiveArenas& live_arenas_;
   BulkProposer& bulk_proposer_;
+  WakePrefetcher prefetcher_{context_};
   /// Of resident arenas.
   std::map<ArenaId, Instant> use_times_;
   /// The arenas whose archival, load or recheck is in progress.

@@ -62,6 +62,11 @@ Result<void> fill_creation(pb::CreateArenaRequest& request, const SequencerOptio
   return {};
 }
 
+bool wakes_arena(const pb::ArenaRequest& request) {
+  const pb::AccessChange& change = request.change_access().change();
+  return change.has_command() || change.keeps_running();
+}
+
 /// Returns the arena whose record `request` needs in memory, or 0.
 ArenaId get_arena_id(const pb::ArenaRequest& request) {
   switch (request.body_case()) {
@@ -270,9 +275,9 @@ ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas
       index_builder_(index_builder) {}
 
 void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
-  if (const ArenaId arena_id = get_arena_id(request); !request.has_deletion() &&
-                                                      !request.inspect().is_for_deletion() &&
-                                                      !archiver_.use_arena(arena_id)) {
+  if (const ArenaId arena_id = get_arena_id(request);
+      !request.has_deletion() && !request.inspect().is_for_deletion() &&
+      !archiver_.use_arena(arena_id, wakes_arena(request))) {
     if (!archiver_.defer_request(
             arena_id, [this, request, responder]() mutable { handle_request(request, responder); },
             [responder](const Error& error) { responder.send(tl::unexpected(error)); })) {
@@ -320,8 +325,7 @@ Result<void> ArenaService::check_directory_conditions(const pb::ArenaRequest& re
 Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                                           const ArenaResponder& responder) {
   TICKARENA_RETURN_IF_ERROR(check_directory_conditions(request));
-  if (const pb::AccessChange& change = request.change_access().change();
-      change.has_command() || change.keeps_running()) {
+  if (wakes_arena(request)) {
     TICKARENA_RETURN_IF_ERROR(
         check_can_wake(context_.state, context_.blobs, get_arena_id(request)));
   }

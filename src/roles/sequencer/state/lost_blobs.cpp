@@ -28,6 +28,22 @@ std::pair<uint64_t, uint64_t> get_dependent_ticks(const pb::ArenaRecord& arena,
   return {first_tick, std::max(first_tick, get_committed_tick(arena).value)};
 }
 
+/// Returns the tick of the newest checkpoint from which a replica can begin, or else of the start.
+Tick find_usable_checkpoint_tick(const pb::ArenaRecord& arena, const PartitionBlobs& blobs) {
+  Tick tick;
+  const auto add_checkpoint = [&](const pb::CheckpointRecord& checkpoint) {
+    if (checkpoint.tick() >= arena.first_tick() &&
+        !blobs.is_lost_in_store(get_checkpoint_name({arena.arena_id()}, {checkpoint.tick()}))) {
+      tick = {checkpoint.tick()};
+    }
+  };
+  if (!arena.kept_checkpoints().empty()) {
+    add_checkpoint(*arena.kept_checkpoints().rbegin());
+  }
+  std::ranges::for_each(arena.checkpoints(), add_checkpoint);
+  return std::max(tick, Tick{arena.first_tick() - 1});
+}
+
 Error add_lost_ticks(const Error& error, ArenaId arena_id, std::pair<uint64_t, uint64_t> ticks) {
   return {error.code, fmt::format("arena_id={} has lost ticks {} to {}: {}", arena_id, ticks.first,
                                   ticks.second, error.message)};
@@ -65,10 +81,10 @@ LostBlobs describe_lost_blobs(const PartitionState& state, const PartitionBlobs&
 Result<void> check_can_wake(const PartitionState& state, const PartitionBlobs& blobs,
                             ArenaId arena_id) {
   const pb::ArenaRecord* arena = state.find_arena(arena_id);
-  if (arena == nullptr || arena->is_awake()) {
+  if (arena == nullptr || arena->is_awake() || blobs.get_lost_names().empty()) {
     return {};
   }
-  const Tick checkpoint_tick = get_checkpoint_tick(*arena);
+  const Tick checkpoint_tick = find_usable_checkpoint_tick(*arena, blobs);
   const std::string start_name = get_start_name(arena_id, {arena->first_tick()});
   for (const pb::LostBlob& blob : describe_lost_blobs(state, blobs, arena_id)) {
     const bool is_segment = blob.name() == get_segment_name(arena_id, {blob.first_tick()});

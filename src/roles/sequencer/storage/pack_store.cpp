@@ -20,6 +20,8 @@ constexpr size_t kRunningReadCountMax = 1024;
 /// within this many bytes also fetches what precedes it, which saves a request for each such blob.
 constexpr size_t kPrefixBytesMax = size_t{256} << 10;
 constexpr size_t kReadAttemptCount = 3;
+/// A blob that was unavailable is not requested again during this time.
+constexpr Duration kReadRetryDelay = 400ms;
 constexpr Duration kProblemRetention = 60s;
 constexpr Duration kProblemLogInterval = 10s;
 
@@ -31,6 +33,11 @@ void PackStore::read_blob(const StoredBlob& blob, ObjectStore::ReadCallback on_r
       on_read(std::move(frame));
     });
   };
+  for (; !failure_times_.empty() &&
+         environment_.get_time() - failure_times_.front().first >= kReadRetryDelay;
+       failure_times_.pop_front()) {
+    failed_reads_.erase(failure_times_.front().second);
+  }
   if (std::optional<Bytes> frame = find_cached_frame(blob)) {
     respond(std::move(*frame));
   } else if (store_ == nullptr) {
@@ -39,6 +46,8 @@ void PackStore::read_blob(const StoredBlob& blob, ObjectStore::ReadCallback on_r
         "this sequencer needs the object {}, but has no [object_store] table", blob.range.key);
     record_result(kRead, error);
     respond(error);
+  } else if (const auto failure = failed_reads_.find(blob); failure != failed_reads_.end()) {
+    respond(tl::unexpected(failure->second));
   } else if (const auto read = reads_.find(blob); read != reads_.end()) {
     read->second.callbacks.push_back(std::move(on_read));
   } else if (reads_.size() >= kRunningReadCountMax) {
@@ -142,6 +151,9 @@ void PackStore::finish_read(const StoredBlob& blob, Result<Bytes> frame) {
   if (frame) {
     record_coverage("store.blob_read");
     add_to_cache(blob, *frame);
+  } else if (frame.error().code == ErrorCode::kUnavailable) {
+    failed_reads_.emplace(blob, frame.error());
+    failure_times_.emplace_back(environment_.get_time(), blob);
   }
   const Read read = std::move(reads_.extract(blob).mapped());
   for (const ObjectStore::ReadCallback& callback : read.callbacks) {

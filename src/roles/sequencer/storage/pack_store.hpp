@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <list>
 #include <map>
 #include <optional>
@@ -71,6 +72,9 @@ class PackStore {
   ObjectStore* store_;
   UploadPacer upload_pacer_;
   std::map<StoredBlob, Read> reads_;
+  /// The recent ones, and their times in ascending order.
+  std::map<StoredBlob, Error> failed_reads_;
+  std::deque<std::pair<Instant, StoredBlob>> failure_times_;
   /// The most recently read one first. An empty range stands for the unverified start of a pack.
   CacheEntries cache_entries_;
   std::map<StoredBlob, CacheEntries::iterator> cache_index_;

@@ -54,6 +54,9 @@ class PartitionBlobs final : public BlobSink, public std::enable_shared_from_thi
   void retry_failed_writes();
   /// Checks whether a blob that the object store has lost is back. Call it periodically.
   void probe_lost_blobs();
+  [[nodiscard]] bool is_lost_in_store(const std::string& name) const {
+    return lost_stored_blobs_.contains(name);
+  }
   /// True if the arena has a blob that the object store had lost when it was read, over 1 s ago.
   [[nodiscard]] bool has_outdated_loss(ArenaId arena_id) const;
   /// Reads the arena's lost blobs from the object store again. `on_finished` never runs inline.

@@ -124,8 +124,7 @@ std::ranges::subrange<PartitionBlobs::Losses::const_iterator> PartitionBlobs::fi
 bool PartitionBlobs::has_outdated_loss(ArenaId arena_id) const {
   return !lost_stored_blobs_.empty() &&
          std::ranges::any_of(find_losses(arena_id), [this](const auto& loss) {
-           return !is_recomputable_blob(loss.first) &&
-                  environment_.get_time() - loss.second.checked_at > kLostBlobProbeInterval;
+           return environment_.get_time() - loss.second.checked_at > kLostBlobProbeInterval;
          });
 }
 

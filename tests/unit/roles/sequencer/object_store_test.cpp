@@ -272,6 +272,48 @@ TEST_F(ObjectStorage, NewLeaderReportsALossUntilTheObjectReturns) {
   EXPECT_EQ(bucket->request_count, 0);
 }
 
+TEST_F(ObjectStorage, ArenaWakesOnlyOnceTheStoreHasSuppliedItsBlobs) {
+  evict_lesson();
+  ASSERT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
+  const uint64_t tick = inspect_arena().committed_tick();
+  bucket->fault = BucketFault::kDown;
+  get_gateway().set_watched(wait_for_leader(), arena_id, true);
+  bucket->request_count = 0;
+  simulation.run_for(10s);
+  EXPECT_EQ(inspect_arena().committed_tick(), tick);
+  EXPECT_THAT(bucket->request_count, testing::AllOf(testing::Gt(0), testing::Lt(100)));
+  bucket->fault = BucketFault::kNone;
+  simulation.run_for(2s);
+  EXPECT_GT(count_verified_ticks(1s), 50);
+}
+
+TEST_F(ObjectStorage, SessionFailsUntilTheObjectsThatItsArenaNeedsAreBack) {
+  evict_lesson();
+  options.archival_delay = 1h;
+  restart_sequencers();
+  ASSERT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
+  restart_sequencers();
+  const std::map<std::string, Bytes> objects = std::exchange(bucket->objects, {});
+  const auto& refused = open_session({.session_id = 8});
+  ASSERT_TRUE(refused.closed);
+  EXPECT_EQ(ErrorCode(refused.closed->error_code()), ErrorCode::kCorruptData);
+  bucket->objects = objects;
+  simulation.run_for(1100ms);
+  const auto& handle = open_session({.session_id = 9});
+  submit_commands(handle, 1, 5);
+  EXPECT_EQ(get_acknowledged_commands(handle).size(), 5);
+}
+
+TEST_F(ObjectStorage, RepeatedRequestsDoNotRepeatAFailedReadAtOnce) {
+  evict_lesson();
+  bucket->fault = BucketFault::kDown;
+  bucket->request_count = 0;
+  for (int step = 0; step < 20; ++step) {
+    ASSERT_EQ(ErrorCode(read_tick(1).error_code()), ErrorCode::kUnavailable);
+  }
+  EXPECT_LT(bucket->request_count, 10);
+}
+
 TEST_F(ObjectStorage, LeaderWithoutAQuorumReportsNoLoss) {
   evict_lesson();
   // As if a successor had deleted them.
