@@ -480,7 +480,9 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
       log_bytes += partition.count_log_bytes();
     }
     wal_->release_before(pinned_sequence);
-    const uint64_t snapshot_sequence = wal_->find_release_sequence(options_.wal_bytes_target);
+    // On a full disk, the WAL gives up space that only saves snapshots.
+    const uint64_t snapshot_sequence = wal_->find_release_sequence(
+        wal_->is_using_reserve() ? options_.wal_bytes_target / 2 : options_.wal_bytes_target);
     if (pinned_sequence >= snapshot_sequence) {
       return;
     }

@@ -363,7 +363,8 @@ void Wal::release_before(uint64_t sequence) {
     Segment segment = std::move(live_segments_.front());
     live_segments_.pop_front();
     has_released = true;
-    if (total_bytes_ <= options_.recycled_bytes_max || free_segments_.size() < 3) {
+    if ((total_bytes_ <= options_.recycled_bytes_max && !has_failed_preparation_) ||
+        free_segments_.size() < 3) {
       record_coverage("wal.segment_recycled");
       free_segments_.push_back(std::move(segment));
       continue;

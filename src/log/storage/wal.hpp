@@ -17,7 +17,8 @@ struct WalOptions {
   std::string directory;
   /// A multiple of kWalBlockSize.
   size_t segment_bytes = 0;
-  /// Released segments are deleted instead of recycled while all segments exceed this size.
+  /// Released segments are deleted instead of recycled while all segments exceed this size, or the
+  /// disk is full.
   size_t recycled_bytes_max = 0;
 };
 

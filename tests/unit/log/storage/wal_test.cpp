@@ -187,6 +187,21 @@ TEST(Wal, RecyclesReleasedSegmentsAndDeletesTheExcess) {
   EXPECT_THAT(std::vector(batches.end() - 2, batches.end()), ElementsAre("198", "199"));
 }
 
+TEST(Wal, DeletesReleasedSegmentsOnAFullDisk) {
+  WalMachine machine;
+  ASSERT_TRUE(machine.append(Bytes(3 * kSegmentBytes, 'a')));
+  machine.get_simulation().run_for(5s);
+  machine.get_disk().set_full(true);
+  while (!machine.get_wal().is_using_reserve() && machine.append("next")) {
+    machine.get_simulation().run_for(5s);
+  }
+  const size_t full_bytes = machine.get_disk().get_total_bytes();
+  ASSERT_LE(full_bytes, 8 * kSegmentBytes);
+  machine.get_wal().release_before(machine.get_wal().get_next_sequence() - 1);
+  machine.get_simulation().run_for(1s);
+  EXPECT_LT(machine.get_disk().get_total_bytes(), full_bytes);
+}
+
 TEST(Wal, UnknownVersionIsRefusedAndLeftUntouched) {
   WalMachine machine;
   ASSERT_TRUE(machine.append("first"));
