@@ -7,9 +7,10 @@ import shutil
 import socket
 import subprocess
 import unittest.mock
+from pathlib import Path
 
 from backup_fixture import BackupClusterTest, read_files
-from fixture import BINARY, REPOSITORY, wait_until
+from fixture import BINARY, wait_until
 from harness.cluster import Cluster
 from store_server import PROXY_REPLIES, StoreServer
 
@@ -268,10 +269,9 @@ class ObjectStoreTest(BackupClusterTest):
         """A known issue: requests are signed with the local time."""
         (arena_id,) = await self.create_arenas(1)
         await self.wait_for_eviction(arena_id)
-        library = self.cluster.directory / "clock_offset.so"
-        source = REPOSITORY / "tests/regression/clock_offset.cpp"
-        options = "-shared", "-fPIC", "-DCLOCK_OFFSET_S=-1200"
-        subprocess.run(["g++", *options, "-o", library, source], check=True)
+        library = self.cluster.directory / "time_offset.so"
+        source = Path(__file__).with_name("time_offset.cpp")
+        subprocess.run(["g++", "-shared", "-fPIC", "-o", library, source], check=True)
         self.cluster.kill_nodes(self.cluster.sequencers)
         self.cluster.start_nodes(self.cluster.sequencers, ["env", f"LD_PRELOAD={library}"])
         await self.start_cluster()
