@@ -60,21 +60,30 @@ test("open results keep their order, follow the arena, and show a correction's e
 });
 
 test("a correction whose response is lost counts once, and does not look failed", async (t) => {
-  let dropsResponses = false;
+  // adjust_score for round 1, team 1 and the amount 1; see docs/commands.md.
+  const command = Buffer.from([25, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1, 0, 0, 0]);
+  let [dropsResponses, wasSent] = [false, false];
   const sockets = [];
   const { id, page, teacher } = await openMatch(t, ["Ada", "Bob"], async (tab) => {
     await tab.route(/\/actions/, (route) => route.fetch().then(() => route.abort()));
     await tab.routeWebSocket(/./, (client) => {
       sockets.push(client);
-      client.connectToServer().onMessage((message) => dropsResponses || client.send(message));
+      const server = client.connectToServer();
+      server.onMessage((message) => dropsResponses || client.send(message));
+      client.onMessage((message) => {
+        if (!wasSent && message.includes(command)) {
+          dropsResponses = wasSent = true;
+        }
+        server.send(message);
+      });
     });
   });
   await playRound(teacher);
   await clickButton(page, "Results…");
   await getRow(page, "Team score").first().waitFor();
-  dropsResponses = true;
   await clickButton(getRow(page, "Team score").first(), "+1");
   await waitUntil(async () => (await readTeamScores(id)).Red > 0);
+  assert.ok(dropsResponses);
   await Promise.all(sockets.splice(0).map((socket) => socket.close()));
   dropsResponses = false;
   await getRow(page, "Team score 1").waitFor();
