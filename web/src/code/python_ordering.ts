@@ -4,7 +4,13 @@ import type { SyntaxNode } from "@lezer/common";
 import { listChildren, type PythonSource } from "./python_syntax";
 
 export const ORDERING_IMPORTS = `from _ordering import sorted, OrderedDict as _OrderedDict, drop_order as _drop_order
-from _ordering import get_sort_method as _get_sort_method, make_dict as _make_dict`;
+from _ordering import get_sort_method as _get_sort_method, make_dict as _make_dict
+from _ordering import get_search_method as _get_search_method, make_search_key as _make_search_key
+from _ordering import get_type as _get_type, make_dict_from_keys as _make_dict_from_keys`;
+
+/** A chain of comparisons is a BinaryExpression too, which must stay whole. */
+const OPERAND_PATTERN =
+  /^(VariableName|(Call|Member|Parenthesized|Tuple|(Array|Dictionary)\w*)Expression)$/;
 
 /** Whether `node`, which may hold a dictionary, is only assigned, read by key, counted or printed. */
 function ignoresOrder(source: PythonSource, node: SyntaxNode): boolean {
@@ -37,7 +43,56 @@ function convertDictionary(source: PythonSource, node: SyntaxNode): void {
   }
 }
 
+/** Turns `target.name` into `prefix` + `target` + `suffix`. */
+function replaceMethod(source: PythonSource, node: SyntaxNode, prefix: string, suffix: string) {
+  source.surroundNode(node, prefix);
+  source.replaceText({ from: node.getChild(".")?.from ?? node.to, to: node.to }, suffix);
+}
+
+/** Lets an OrderedDict pass for a dict wherever MicroPython tells them apart. */
+function hideOrder(source: PythonSource): void {
+  const isCallee = (node: SyntaxNode) =>
+    node.parent?.name === "CallExpression" && !node.prevSibling;
+  const typeNames = source.nodes.filter(
+    (node) => node.name === "VariableName" && source.getText(node) === "type",
+  );
+  const definesType = typeNames.some(({ parent }) => parent?.name === "FunctionDefinition");
+  if (!definesType && !source.nodes.some((node) => source.getName(node) === "OrderedDict")) {
+    typeNames.filter(isCallee).forEach((node) => source.replaceText(node, "_get_type"));
+  }
+  for (const node of source.nodes) {
+    const name = source.getName(node) ?? "";
+    if (node.name === "MemberExpression" && isCallee(node) && /^(count|index|remove)$/.test(name)) {
+      replaceMethod(source, node, "_get_search_method(", `, "${name}")`);
+    } else if (node.name === "BinaryExpression") {
+      const [left, ...others] = listChildren(node);
+      const right = others.pop() ?? left;
+      const operator = others.map((child) => source.getText(child)).join(" ");
+      const convertOperands = (prefix: string, ...operands: SyntaxNode[]) =>
+        operands
+          .filter((operand) => OPERAND_PATTERN.test(operand.name))
+          .forEach((operand) => source.surroundNode(operand, prefix, ")"));
+      const hasLiteral = [left, right].some((operand) => /^(Number|String)$/.test(operand.name));
+      if (/^[=!]=$/.test(operator) && !hasLiteral) {
+        convertOperands("_drop_order(", left, right);
+      } else if (/^(not )?in$/.test(operator)) {
+        convertOperands("_make_search_key(", left);
+      } else if (operator === "%" && left.name === "String" && /%\(/.test(source.getText(left))) {
+        convertOperands("_drop_order(", right);
+      }
+    }
+  }
+}
+
 export function keepOrder(source: PythonSource): void {
+  if (
+    source.nodes.some(
+      (node) => node.name.startsWith("Dictionary") || source.getName(node) === "dict",
+    )
+  ) {
+    // These helpers enclose the others, so they are inserted first.
+    hideOrder(source);
+  }
   // An OrderedDict searches its keys one by one, so a large table should not become one needlessly.
   const orderedNames = new Set<string>();
   for (const node of source.nodes) {
@@ -52,9 +107,6 @@ export function keepOrder(source: PythonSource): void {
     const name = isAssigned && others.length === 0 ? source.getName(target) : undefined;
     return name === undefined ? !ignoresOrder(source, node) : orderedNames.has(name);
   };
-  const hasDictionary = source.nodes.some(
-    (node) => node.name.startsWith("Dictionary") || source.getName(node) === "dict",
-  );
   for (const node of source.nodes) {
     const { parent } = node;
     const isCallee = parent?.name === "CallExpression" && !node.prevSibling;
@@ -63,18 +115,9 @@ export function keepOrder(source: PythonSource): void {
     } else if (isCallee && source.getText(node) === "dict" && needsOrder(parent)) {
       source.replaceText(node, "_OrderedDict");
     } else if (isCallee && node.name === "MemberExpression" && source.getName(node) === "sort") {
-      source.surroundNode(node, "_get_sort_method(");
-      source.replaceText({ from: node.getChild(".")?.from ?? node.to, to: node.to }, ")");
-    }
-    if (hasDictionary && node.name === "CompareOp" && /^[=!]=$/.test(source.getText(node))) {
-      const operands = listChildren(parent).filter(({ name }) => name !== "CompareOp");
-      if (!operands.some(({ name }) => name === "Number" || name === "String")) {
-        operands
-          .filter(({ name }) =>
-            /^(VariableName|(Call|Member|Parenthesized|Dictionary\w*)Expression)$/.test(name),
-          )
-          .forEach((operand) => source.surroundNode(operand, "_drop_order(", ")"));
-      }
+      replaceMethod(source, node, "_get_sort_method(", ")");
+    } else if (isCallee && source.getText(node) === "dict.fromkeys" && needsOrder(parent)) {
+      source.replaceText(node, "_make_dict_from_keys");
     }
   }
 }

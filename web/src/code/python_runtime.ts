@@ -89,7 +89,8 @@ async function runPython(
       await python.runPythonAsync(text);
     } catch (error) {
       const failure = convertError(error as Error, lineNumbers);
-      if (failure.name !== "SystemExit") {
+      // sys.exit() with a message or a status other than 0 reports a failure.
+      if (failure.name !== "SystemExit" || !/^(0|None|False)?$/.test(failure.message)) {
         throw failure;
       }
     }

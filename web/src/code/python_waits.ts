@@ -5,7 +5,8 @@ import { listChildren, type PythonSource } from "./python_syntax";
 
 export const WAIT_IMPORTS = `from _waits import call_function as _call_function, start_function as _start_function
 from _waits import is_poll_due as _is_poll_due, poll_page as _poll_page
-from _waits import make_resumable as _make_resumable`;
+from _waits import make_resumable as _make_resumable
+from _waits import EscapedStopIteration as _EscapedStopIteration`;
 
 const SCOPE_PATTERN = /^(\w*ComprehensionExpression|LambdaExpression|(Class|Function)Definition)$/;
 
@@ -73,6 +74,11 @@ export function insertAwaits(source: PythonSource, actionNames: string[], waitin
           !/^@(property|\w+\.setter)\b/.test(source.getText(scope.prevSibling)));
   const sites = [];
   for (const node of source.nodes) {
+    const clause = node.parent?.name === "TupleExpression" ? node.parent : node;
+    if (clause.prevSibling?.name === "except" && source.getText(node) === "StopIteration") {
+      const names = "StopIteration, _EscapedStopIteration";
+      source.replaceText(node, clause === node ? `(${names})` : names);
+    }
     if (/^(CallExpression|WhileStatement|ForStatement)$/.test(node.name)) {
       // A loop has no name, like a call of an expression.
       const [scope, name] = [findScope(node), source.getName(node.firstChild)];

@@ -1,4 +1,4 @@
-"""Runs the coroutines into which python_source.ts turns a program's functions.
+"""Runs the coroutines into which python_waits.ts turns a program's functions.
 
 Only call_function() and start_function() get such a coroutine. For any other caller it runs to its
 end at once, and a wait in it is an error. So a wrong guess of the rewriter never skips a wait.
@@ -7,7 +7,7 @@ end at once, and a wait in it is an error. So a wrong guess of the rewriter neve
 import _page
 
 if False:  # MicroPython ignores annotations, and has no module `typing`.
-    from typing import Callable
+    from typing import Callable, Coroutine
 
 # MicroPython collects garbage only when JavaScript resumes it.
 _ITERATION_COUNT_MAX = 10_000
@@ -26,17 +26,36 @@ _read_count = 0
 _wait_error: "SyntaxError | None" = None
 
 
+# Stands in for a StopIteration that has left a coroutine, which would make it a RuntimeError.
+EscapedStopIteration = type("StopIteration", (Exception,), {})
+_CATCHES_STOP_ITERATION = "StopIteration" in _page.source
+
+
+def _is_stop_iteration(error: Exception) -> bool:
+    return type(error) is EscapedStopIteration or error.args == ("generator raised StopIteration",)
+
+
+async def _pass_stop_iteration(coroutine: "Coroutine") -> object:
+    try:
+        return await coroutine
+    except RuntimeError as error:
+        raise EscapedStopIteration() if _is_stop_iteration(error) else error
+
+
 def _run_function(start: "Callable", values: tuple, keywords: dict) -> object:
     global _is_awaited, _blocked_depth
     if _is_awaited:
         _is_awaited = False
-        return start(*values, **keywords)
+        coroutine = start(*values, **keywords)
+        return _pass_stop_iteration(coroutine) if _CATCHES_STOP_ITERATION else coroutine
     coroutine = start(*values, **keywords)
     _blocked_depth += 1
     try:
         coroutine.send(None)
     except StopIteration as stop:
         return stop.value
+    except (RuntimeError, EscapedStopIteration) as error:
+        raise StopIteration() if _is_stop_iteration(error) else error
     finally:
         _blocked_depth -= 1
     fail_wait(start.__name__)
