@@ -24,6 +24,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [link-relay](link-relay.md): tunnels around a cut between two roles.
 - [name-resolution](name-resolution.md): lookups that outlive a dial, and racing a name's addresses.
 - [directory-and-discovery](directory-and-discovery.md): no arena directory, and leaders that announce themselves.
+- [one-control-plane](one-control-plane.md): one mechanism at every cluster size.
 - [unity-build](unity-build.md): compiling each library as one unit.
 
 ## Log and storage
@@ -67,7 +68,9 @@ release 0.2.0 that failed its checks and was not merged.
 - [energy-reserve](energy-reserve.md): bounding the work of position corrections.
 - [joint-projection](joint-projection.md): closing overloaded joints in the step in which they open.
 - [frozen-engines](frozen-engines.md): a replay-only copy of engine versions 1 to 3, and runs that exhaust each budget.
+- [engine-5](engine-5.md): two engine versions in one stepper.
 - [matches](matches.md): rules as hashed world state, their frames, their cost, and tests that need no idle machine.
+- [round-attendance](round-attendance.md): who plays a round, and how presence enters the log.
 - [motors-and-waiting-players](motors-and-waiting-players.md): a view extension for motors, and late joiners at the edge of the scene.
 - [world-version-4](world-version-4.md): the drag command, the scene's body ids and lasting starts.
 - [frame-codec](frame-codec.md): predicted, range-coded frames.
@@ -114,6 +117,9 @@ release 0.2.0 that failed its checks and was not merged.
 - [gateway-and-tokens](gateway-and-tokens.md): tokens, authorization, floods and WebSocket parsing.
 - [key-registry](key-registry.md): key states by command instead of inference, tokens without an origin, and isolated nodes.
 - [revocation](revocation.md): revocation, the roster and teacher actions.
+- [revocation-in-a-split](revocation-in-a-split.md): what a revocation can promise while the network is split.
+- [request-keys](request-keys.md): idempotency keys of actions and links.
+- [draft-sync](draft-sync.md): what "saved" means in the code panel.
 - [node-authentication](node-authentication.md): mutual TLS between nodes.
 
 ## Operations and checks
@@ -126,10 +132,12 @@ release 0.2.0 that failed its checks and was not merged.
 - [engine-upgrades](engine-upgrades.md): changing an arena's engine version; scenes, simulated time and lesson commands.
 - [beginners-api](beginners-api.md): moves that are exact at any lag, the offline simulation, and Python without `await`.
 - [stored-programs](stored-programs.md): versions in the arena's record, and saves that cannot overwrite each other.
+- [large-records](large-records.md): splitting and pacing large records in the log.
 - [baseline](baseline.md): the commit against which later work is measured.
 - [release-measurements](release-measurements.md): the release against the baseline, run by run.
 - [faults-on-separate-machines](faults-on-separate-machines.md): power loss and partitions on real hosts.
 - [full-scale](full-scale.md): the full load on 114 hosts, and what limits its latency.
+- [time-at-full-size](time-at-full-size.md): where a command's time goes on 110 hosts, beside the limit.
 - [independent-check](independent-check.md): a client and checkers written from the docs alone.
 - [release-upgrades](release-upgrades.md): clusters and SDKs of 0.1.0 to 0.3.0, upgraded by the manual's steps.
 - [release-review](release-review.md): defects found by reading, and assumptions about libraries and the kernel.

@@ -37,3 +37,19 @@ Fuzz seeds are handed out ten at a time instead of in one range per core. The ne
 - One process per instruction set for the pinned runs: at `-O0` it took over ten CPU minutes, which bounded the whole run. They now have 16 shards.
 - Idle priority has no effect between Linux autogroups, so jobs get a process group but no `setsid`.
 - ccache cannot share unity sources between checkouts while `__FILE__` is absolute. With `-fmacro-prefix-map` and ccache's `base_dir`, a second checkout builds in 26 s.
+
+## Two phases
+
+CI refused two submissions for tests that had passed minutes before. Idle priority protects only CPU time within one scheduling group. Builds also shared the tests' disk,
+and Chromium starts a session of its own, which Linux gives as much weight as all other jobs together. So tests with deadlines now start after all other jobs, each in its own session.
+
+No scheduler would have fixed the three tests that failed:
+
+| Test | Cause | Fix |
+|---|---|---|
+| `measurements.test.js` | Its arm overlapped the post, and turned until the joint arrived | They no longer touch |
+| `code_panel.test.js` | Software rendering delayed the page's commands, and `drive_to_point` circled its target from 24 ticks of delay on | Test pages draw 4 frames per second, and the example lowers its gain with the delay |
+| `test_memory_crashes.py` | [A leader change forgot the count](bugs/simulators/bug-leader-change-forgets-interruptions.md) | The count is logged |
+
+The Python tests of a live view failed when the cluster itself stalled. They now excuse up to 1 s in which an idle student was stale too.
+A first version excused any such time, and the memory test gained a restart; a second reader rejected both.

@@ -14,8 +14,12 @@ Tokens, keys, links, revocations and quotas.
 - [The arena quota refused below its limit](bug-5.19-arena-quota.md)
 - [A revoked viewer got the frames of a router's outage](bug-backlog-reaches-revoked-viewer.md)
 - [A corrected sign-in key stayed refused while a gateway was down](bug-corrected-sign-in-key-stays-refused.md)
+- [A router that was cut off sent a revoked link frames for 3 s](bug-cut-router-serves-revoked-link.md)
+- [A token of a deleted key obtained a link of the new key](bug-deleted-key-obtains-new-link.md)
 - [The first gateway accepted a token key that was deleted while it was down](bug-first-gateway-missed-rotation.md)
+- [A router back from an outage sent a revoked subject frames](bug-frames-reach-revoked-subject.md)
 - [An identity outlasted the deleted key of its link](bug-identity-outlasts-deleted-key.md)
+- [A revoked account completed an import](bug-import-outlasts-revocation.md)
 - [A host that missed the undo of a rotation locked the cluster out](bug-key-undo-locks-out.md)
 - [A gateway's clock erased valid links](bug-link-pruning-clock.md)
 - [A gateway brought a deleted sign-in key back, and an added one had none](bug-missed-sign-in-key-deletion.md)
@@ -25,6 +29,9 @@ Tokens, keys, links, revocations and quotas.
 - [One router with a wrong key or clock closed clients for good](bug-one-router-rejects-token.md)
 - [An outdated file on the only running gateway deleted sign-in keys](bug-outdated-file-deletes-sign-in-key.md)
 - [Nodes accepted a deleted key if they were the majority, or if restarts had deleted it](bug-outdated-nodes-accept-deleted-key.md)
+- [A gateway accepted tokens after a pause of over 60 s](bug-pause-not-counted-as-isolation.md)
+- [A revocation was confirmed while the other side of a split still served its subject](bug-revocation-confirmed-in-a-split.md)
+- [Above 64 nodes, a revoked teacher deleted an arena](bug-revocation-missed-on-new-link.md)
 - [The confirmation of Revoke omitted the descendants of an expired link](bug-revoke-omits-expired-parent.md)
 - [A host that missed a key's deletion while running accepted the key after a restart](bug-running-host-missed-key-deletion.md)
 - [A key's second deletion revived a guest's link](bug-second-key-deletion-revives-link.md)

@@ -10,6 +10,7 @@ Backup, restore and merge.
 - [A restore changed free ids, or duplicated arenas](bug-3.12-restore-changes-ids.md)
 - [Simulators that outlived a restore ignored the new leaders](bug-3.5-nodes-that-outlive-a-restore.md)
 - [Errors and foreign files blocked backups](bug-5.17-backup-never-prunes.md)
+- [A backup that succeeded did not restore](bug-accepted-data-not-restored.md)
 - [A backup's refusal did not name the deletion of all arenas](bug-backup-after-deleting-all-arenas.md)
 - [A restore accepted a record with the blobs of another history](bug-backup-mixes-two-histories.md)
 - [Concurrent restores mixed the blobs of two histories](bug-concurrent-restores-mix-blobs.md)
@@ -21,11 +22,13 @@ Backup, restore and merge.
 - [Merging two backups duplicated a deleted arena](bug-merge-duplicates-deleted-arena.md)
 - [A merge kept a copy with an older display name or `keeps_running`](bug-merge-ignores-names-and-settings.md)
 - [Open: a merge interrupts the arenas that it does not touch](bug-merge-interrupts-other-arenas.md)
+- [A merge succeeded although the cluster had lost changes](bug-merge-misses-lost-changes.md)
 - [Restoring another cluster's arena revoked local links](bug-merge-revokes-local-links.md)
 - [A merge skipped an arena that a rollback had made older than the backup](bug-merge-skips-rolled-back-arena.md)
 - [HAProxy connects to frozen gateways as backups](bug-proxy-dials-frozen-backups.md)
 - [A replaced restore left a stale blob on an absent sequencer](bug-replaced-restore-leaves-stale-blob.md)
 - [A key's deletion at the revocation limit made backups unrestorable](bug-restore-at-revocation-limit.md)
+- [A restore gave a lost arena a new id, or refused it](bug-restore-changes-lost-id.md)
 - [A restore forgot a key's deletion](bug-restore-forgets-key-deletion.md)
 - [A restore lowered revocation times, and succeeded](bug-restore-lowers-revocation-time.md)
 - [One checkpoint or one large record kept arenas from being restored](bug-restore-of-damaged-or-large-arenas.md)

@@ -16,14 +16,26 @@ The client core and the SDKs.
 - [Python: no reconnection, a deadlock, and a view that lagged with TLS](bug-5.9-python-threads.md)
 - [`AsyncArena.close()` blocked its event loop](bug-async-close-blocks.md)
 - [A busy asyncio loop makes the Python view stale](bug-asyncio-loop-starves-view.md)
+- [One press of +1 added two points](bug-browser-resends-post.md)
 - [Regressions of the fixes for rays, Push, Stop and Python's waits](bug-client-fix-regressions.md)
 - [Open clients closed before the restore could run](bug-clients-close-before-restore.md)
 - [The TypeScript SDK ignored options that are class getters](bug-command-ignores-getters.md)
+- [The results CSV misled spreadsheets, and history rows differed between clients](bug-csv-differs.md)
+- [One faulty host behind a domain made joins fail or take 60 s](bug-faulty-host-of-a-domain.md)
+- [`open_gripper()` returned although its command was refused](bug-gripper-hides-refusal.md)
+- [The Gymnasium environment broke four rules of its interface](bug-gymnasium-contract.md)
 - [A join returned without a rover if its claim failed](bug-join-ignores-failed-claim.md)
+- [A view on a long round trip changed router forever](bug-long-round-trip-reconnects.md)
+- [Moves succeeded off their target, failed on an open floor, or never ended](bug-move-misses-target.md)
+- [A Simulation ordered a tick's commands differently from a live arena](bug-offline-command-order.md)
 - [An outcome search that outlasts the open timeout blocks its session](bug-outcome-search-outlasts-open-timeout.md)
+- [Clients of protocol 1 took results from abandoned ticks](bug-protocol-1-cannot-rewind.md)
 - [An asyncio command raised an error and was applied](bug-python-command-raises-after-sending.md)
 - [Command loops in several Python threads starved the connection](bug-python-commands-starve-view.md)
+- [Python: an error hung a process pool, and a copied Simulation crashed](bug-python-copies-and-pickles.md)
 - [In Python, a failed spawn named the rover](bug-python-failed-spawn-id.md)
+- [Ctrl-C deadlocked a Python controller that polled `done()`](bug-python-future-lock.md)
+- [Python reported a refused import as "cannot reach"](bug-python-import-hides-refusal.md)
 - [After an interrupted seek, a Python replay named the wrong tick](bug-python-interrupted-seek.md)
 - [A proxy's JSON error raised `TypeError` in Python](bug-python-proxy-json-error.md)
 - [One Python query mixes ticks](bug-python-query-mixes-ticks.md)
@@ -31,6 +43,7 @@ The client core and the SDKs.
 - [Python never tried a router's second address](bug-python-second-address.md)
 - [Python dropped the last commands of a signal handler or a forked process](bug-python-signal-and-fork.md)
 - [A wait in a Python signal handler blocks the client](bug-python-signal-handler-wait.md)
+- [An interrupt or `cancel()` broke a Python Simulation](bug-python-simulation-interrupt.md)
 - [Python's wait returned on a backlog](bug-python-wait-reads-backlog.md)
 - [JavaScript commands dropped arguments](bug-sdk-drops-arguments.md)
 - [A fast control loop got its commands applied 2 s late](bug-sdk-flood-delay.md)
@@ -39,8 +52,9 @@ The client core and the SDKs.
 - [A slow downlink made the SDKs refuse a third of their commands](bug-slow-link-refuses-commands.md)
 - [A client's doubled timeouts lasted through a healthy connection](bug-timeout-backoff-never-expires.md)
 - [After a failed seek, a TypeScript replay named the wrong tick](bug-typescript-failed-seek.md)
+- [Both SDKs said `unavailable` for a request that took effect](bug-unavailable-after-change.md)
+- [A declined correction or team change looked done](bug-unknown-result-reported-as-success.md)
 - [Open clients hung after a return from a restored cluster to its earlier disks](bug-view-after-return-to-earlier-disks.md)
-- [A wait for ticks blocked after a forced recovery](bug-wait-for-tick-after-rewind.md)
-- [Clients of protocol 1 took results from abandoned ticks](bug-protocol-1-cannot-rewind.md)
 - [A pause made a program skip a movement](bug-wait-counts-paused-ticks.md)
-- [A view on a long round trip changed router forever](bug-long-round-trip-reconnects.md)
+- [A wait for ticks blocked after a forced recovery](bug-wait-for-tick-after-rewind.md)
+- [Wheel speeds lapsed in a slow sensor loop](bug-wheel-speeds-lapse.md)

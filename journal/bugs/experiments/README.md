@@ -25,8 +25,9 @@ Saves, exports, imports, forks and retention.
 - [A save that was repeated while the first was in progress got `conflict`](bug-overlapping-save-retry-conflicts.md)
 - [A repeated import created a second arena](bug-repeated-import.md)
 - [A replay of an arena omitted the last commands](bug-replay-omits-last-command.md)
+- [Nothing said whose rovers an experiment shows](bug-replay-without-names.md)
 - [The manual misnamed what `history_hours` counts](bug-retention-counts-paused-ticks.md)
 - [After a clock correction, a save answered 201 and saved nothing](bug-save-after-clock-correction.md)
 - [A save or export reported the engine version from before its wait](bug-stale-engine-version-after-wait.md)
 - [A long transfer got no retry, and a join of an imported arena timed out](bug-transfer-retry-and-imported-join.md)
-- [Nothing said whose rovers an experiment shows](bug-replay-without-names.md)
+- [A waiting arena refused results, exports, saves and forks](bug-waiting-arena-refuses-results.md)

@@ -26,30 +26,37 @@ Consensus, recovery, upgrades, blobs and disks.
 - [A backfill over a slow link never finished](bug-backfill-on-slow-link.md)
 - [Commands got no outcome while full disks held the ticks](bug-commands-wait-on-full-disks.md)
 - [An upgraded cluster of five served while its controller had three voters](bug-controller-grows-late.md)
+- [A damaged `cluster_version` file kept a sequencer from starting](bug-damaged-version-file.md)
+- [With five sequencers, the loss of two disks could lose commands](bug-default-of-three-members.md)
 - [A diverged clone's quarantined blob entered live storage](bug-diverged-clone-fallback.md)
+- [Objects were deleted before their delay after an outage of the controller](bug-early-object-deletion.md)
 - [A forced member missed the blobs that it had just isolated](bug-forced-member-misses-isolated-blobs.md)
 - [A forced survivor without a majority blocked the one that had it](bug-forced-survivor-without-majority.md)
 - [A generation that never served ended one that did](bug-forced-survivors-cut-off-in-turn.md)
 - [Foreign directories of earlier releases did harm when no entry could be compared](bug-foreign-directory-without-comparison.md)
 - [A foreign log of 0.1.0 removed the cluster's own members](bug-foreign-log-removes-members.md)
 - [A former member kept a partition's blobs for good](bug-former-member-keeps-blobs.md)
+- [Intact objects were reported as lost, and a real loss was forgotten](bug-intact-objects-reported-lost.md)
 - [The SDKs did not retry `io_error`](bug-io-error-not-retried.md)
+- [Opening archived arenas, or one import, stalled other classes](bug-large-records-stall-arenas.md)
 - [A member waits for its log after an interrupted snapshot transfer](bug-member-waits-for-log-after-interrupted-snapshot.md)
 - [A forced survivor without a map cancelled the other's data partitions](bug-minority-survivor-without-a-map.md)
 - [Two builds of 0.3.0 applied an entry differently](bug-mixed-builds-order-commands-differently.md)
 - [A lagging member's intact blobs were of no use after an upgrade from 0.1.0](bug-own-blobs-in-quarantine.md)
+- [One class's program saves slowed every arena](bug-program-saves-stall-arenas.md)
 - [The quarantine deleted the only copy of a diverged clone's files](bug-quarantine-deletes-only-copy.md)
+- [An abandoned log lost the blobs that it shared with the surviving one](bug-quarantine-loses-shared-blobs.md)
 - [The retries of two forced survivors started the same generation](bug-retries-start-same-generation.md)
 - [After a rollback of all disks, running simulators ignored the leaders](bug-rollback-with-running-simulators.md)
 - [After a rollback of all disks, routers served or continued abandoned ticks](bug-router-after-rollback.md)
+- [The scrub read the page cache](bug-scrub-reads-page-cache.md)
 - [A second upgrade paused after a return to 0.1.0](bug-second-upgrade-pauses.md)
 - [One spare replaces neither of two dead voters](bug-spare-beside-dead-voter.md)
 - [A term end from before a rollback discarded committed entries](bug-stale-term-end.md)
 - [Viewers were told `stale` while full disks held the ticks](bug-stale-view-on-full-disks.md)
 - [A replica never caught up on a saturated host](bug-starved-catch-up.md)
 - [`status ID` called an arena live while full disks held its ticks](bug-status-of-arena-on-full-disks.md)
+- [A failing object store stopped arenas that did not need it](bug-store-failures-spread.md)
 - [A second forced survivor ended the generation that served](bug-unlinked-forced-survivors.md)
 - [A member that crashed before its first write counted as wiped](bug-unsynced-disk-id-counts-as-wiped.md)
 - [An upgrade from 0.1.0 took the cluster's own disks for foreign ones](bug-upgrade-without-known-commit.md)
-- [The scrub read the page cache](bug-scrub-reads-page-cache.md)
-- [An abandoned log lost the blobs that it shared with the surviving one](bug-quarantine-loses-shared-blobs.md)

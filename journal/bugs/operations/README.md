@@ -10,9 +10,14 @@ Certificates, the proxy, alerts, drains and the command line.
 - [Log lines went into the restart marker](bug-5.19-closed-standard-streams.md)
 - [A full router did not name a drained router that had room](bug-5.7-full-router-omits-drained-router.md)
 - [Adding a node removed a renewed certificate from the proxy](bug-added-node-drops-renewed-certificate.md)
+- [Messages and entries were added without a cluster version](bug-additions-without-cluster-version.md)
+- [After a replacement, nodes dialed the controller's hosts at outdated addresses](bug-controller-host-dialed-at-old-address.md)
 - [A copy of an `up` directory linked to its original](bug-copied-up-directory.md)
+- [Commands and students of a copied directory reached its original](bug-copy-reaches-original.md)
 - [`up` on a copied directory takes the ports of the starting original (open)](bug-copy-takes-ports-of-starting-cluster.md)
 - [Damage found at a start fired no alert](bug-damage-at-start-without-alert.md)
+- [A dead host could not be replaced while another change was pending](bug-dead-controller-host-not-replaceable.md)
+- [Replacing one node of 65 stopped every arena for good](bug-dialers-lost-at-64-nodes.md)
 - [A drain counted an unready router as in service](bug-drain-counts-unready-router.md)
 - [A gateway with an outdated map reported a drain as cancelled](bug-drain-state-from-outdated-map.md)
 - [A drained router kept replicas on simulators that no serving router reached](bug-drained-router-hid-unreachable-simulators.md)
@@ -22,12 +27,14 @@ Certificates, the proxy, alerts, drains and the command line.
 - [`wait` missed an expired intermediate CA](bug-expired-intermediate-not-reported.md)
 - [An expiry after a CA's gap named the wrong file](bug-expiry-after-gap-names-ca.md)
 - [HAProxy held each attempt at a dead router for 3 s](bug-haproxy-retries-dead-router.md)
+- [Above 64 nodes, the controller's outage isolated idle nodes](bug-idle-nodes-isolated-without-controller.md)
 - [`init --add` refused wildcard listeners](bug-init-add-wildcard-listener.md)
 - [`init --add` assigned the id of a running node](bug-init-assigns-running-id.md)
 - [Restarting cut-off gateways and routers resolved all critical alerts](bug-no-alert-for-isolated-restart.md)
 - [A router hands no viewers to a peer with an expired certificate](bug-no-handover-to-expired-peer.md)
 - [The command line misread empty and zero-padded numbers](bug-numeric-arguments.md)
 - [Reinstalling a host after a change of the CA broke its nodes](bug-outdated-node-certificates.md)
+- [Two local clusters can reserve one port](bug-port-reservation-not-exclusive.md)
 - [One gateway without a map made commands fail behind HAProxy](bug-proxy-keeps-gateway-without-map.md)
 - [HAProxy sent every new connection to a drained gateway](bug-proxy-prefers-drained-gateway.md)
 - [HAProxy refused the nodes that were added to a cluster from 0.1.0](bug-proxy-refuses-added-certificate.md)
@@ -35,13 +42,14 @@ Certificates, the proxy, alerts, drains and the command line.
 - [Removing one student disconnected a class](bug-removal-closes-class.md)
 - [`remove` accepted a running sequencer that was cut from the controller's leader](bug-removal-of-cut-sequencer.md)
 - [A CA's late renewal is reported as expired](bug-renewal-after-gap-reported-expired.md)
+- [`replace-controller` succeeded for a node that never existed](bug-replacement-of-unknown-node-succeeds.md)
+- [Two routers shared a port, and a failed reload succeeded](bug-shared-port-and-silent-reload.md)
 - [A slow import of over 8 MiB timed out behind the proxy](bug-slow-import-behind-proxy.md)
 - [`status` advised a `declare-lost` that is refused](bug-status-advises-refused-declaration.md)
+- [`status` and `wait` gave a wrong state, and dangerous advice](bug-status-gives-wrong-state-and-advice.md)
 - [Lost data and exhausted descriptors fired no alert](bug-storage-alerts.md)
 - [`ArenaSuspended` resolved while the arena was still suspended](bug-suspension-alert-resolves.md)
 - [One viewer fired `ArenasPaused` on a healthy cluster](bug-unknown-partition-fires-alert.md)
 - [A valid node certificate was reported as expired](bug-valid-certificate-reported-as-expired.md)
 - [`wait` blocked midway through a rolling change to five controllers](bug-wait-between-added-controllers.md)
 - [`wait` succeeded on a cluster without simulators or routers](bug-wait-without-simulators.md)
-- [Two local clusters can reserve one port](bug-port-reservation-not-exclusive.md)
-- [Two routers shared a port, and a failed reload succeeded](bug-shared-port-and-silent-reload.md)

@@ -17,17 +17,20 @@ The stepper, the world and scenes.
 - [A reset dropped rovers, and a returned rover entered a body](bug-4.7-rover-placement.md)
 - [Joints lost energy, stretched and sagged](bug-4.8-joints-lose-energy.md)
 - [A second impact in one step had old geometry](bug-4.9-second-impact.md)
+- [Absent students and the teacher's parked rover won rounds](bug-absent-players-ranked.md)
 - [Two viewers of one tick got different query results](bug-body-order-differs-between-viewers.md)
 - [Friction did not hold a box in a centrifuge](bug-centrifuge-load-slips.md)
 - [A column fell if it touched a static wall](bug-column-beside-wall-falls.md)
 - [A crushed ball passed through a seam](bug-crushed-ball-seam.md)
 - [Distant bodies changed an experiment](bug-distant-bodies-change-experiment.md)
 - [A tall stack of similar masses sank or toppled](bug-even-stack-sinks.md)
+- ["Save this state as a scene" returned documents that create no arena](bug-exported-scene-refused.md)
 - [Errors of fast impacts on a damped floor (open)](bug-fast-impact-errors-on-damped-floor.md)
 - [An untouched flush wall shook itself down](bug-flush-wall-collapses.md)
 - [A stack of gradually rising masses collapsed](bug-graded-stack-collapses.md)
 - [A pendulum gained energy on the floor](bug-impact-energy.md)
 - [An inelastic impact added energy without any joint](bug-inelastic-impact-adds-energy.md)
+- [A wall of 4,200 boxes sank by 86%](bug-large-wall-collapses.md)
 - [A strong motor on a light hub missed its target](bug-light-hub.md)
 - [A swing with a loose load lost energy](bug-loaded-swing-loses-energy.md)
 - [Moving bodies pass through each other, or rebound from a pile](bug-moving-bodies-pass-through.md)
@@ -37,10 +40,13 @@ The stepper, the world and scenes.
 - [A ray misses a box whose edge it follows](bug-ray-misses-edge.md)
 - [A plank that rocked on a cylinder gained energy](bug-rocking-plank-gains-energy.md)
 - [A hinged rotor gained energy](bug-rotor-gains-energy.md)
+- [A rover pressed a small ball 4 cm into a wall](bug-rover-compresses-ball.md)
 - [A rover returned over a small post](bug-rover-outline.md)
+- [Rules fired at once, or were accepted and never acted](bug-rules-that-cannot-act.md)
 - [Several drives made a rover oscillate](bug-several-drives-oscillate.md)
 - [A fast ball stopped beyond a sharp corner](bug-sharp-corner.md)
 - [A slider at its limit braked a rotor](bug-slider-limit-brakes-rotor.md)
+- [A slow jam gave a body five times the piston's speed](bug-slow-jam-ejects-body.md)
 - [Joints made engine version 3 slow](bug-slow-joints.md)
 - [Linkages with loops sagged and gained energy](bug-soft-loops.md)
 - [Walls and piles were soft](bug-soft-walls.md)
@@ -51,7 +57,10 @@ The stepper, the world and scenes.
 - [A struck inelastic pair rebounded on a damped floor](bug-struck-pair-rebounds.md)
 - [A struck row of inelastic bodies rebounded](bug-struck-row-rebounds.md)
 - [A taut bridge threw its load](bug-taut-bridge-throws-load.md)
+- [Rovers crossed a thin finish line unscored](bug-thin-zone-skipped.md)
+- [One arena's rules made a tick of a minute](bug-unbounded-rule-work.md)
 - [A cradle of uneven masses lost energy](bug-uneven-cradle-loses-energy.md)
+- [Accepted starts were not used, and further students began anywhere](bug-unfair-starts.md)
 - [A resting pile of 0.2.0 rose after the upgrade](bug-upgraded-pile-rises.md)
 - [A resting tower of 0.2.0 rose after the upgrade](bug-upgraded-tower-rises.md)
 - [The clients' rays passed through a seam](bug-view-ray-through-seam.md)

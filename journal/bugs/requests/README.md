@@ -21,15 +21,27 @@ HTTP requests, commands and the cluster map. The [owner directory](../../owner-d
 - [One idempotency key made two arenas while partitions were added](bug-creation-during-growth.md)
 - [After a restore, every creation with a key needed partition 1](bug-creation-needs-first-partition.md)
 - [A declined step got status 200](bug-declined-step-gets-200.md)
+- [`DELETE ?version=1` deleted all versions of a program](bug-deletion-ignores-version.md)
 - [A failed claim lists a student twice](bug-failed-claim-adds-participant.md)
+- [At 4 MiB of programs, a whole class could not save](bug-full-arena-refuses-saves.md)
 - [A command for the next tick did not come first in it](bug-next-tick-command-not-first.md)
 - [The outdated entry of a deleted arena replaced its latest one](bug-outdated-entry-beside-retired-one.md)
+- [Six oversized scenes aborted a gateway with 512 MiB](bug-oversized-scenes-abort-gateway.md)
+- [Practice failed for most of a large class](bug-practice-fails-for-large-class.md)
+- [The rate of program changes held only per gateway](bug-program-rate-per-gateway.md)
+- [A quota above 1,000 gave 503 with a false cause](bug-quota-above-1000.md)
 - [A repeated creation made a second arena, or got 429](bug-repeated-creation.md)
 - [A simulator's repeated fetches multiplied on a slow link](bug-repeated-fetches-multiply.md)
 - [A repeated request undid later settings](bug-repeated-settings.md)
 - [A pending partition served requests](bug-request-to-pending-partition.md)
 - [A gateway's resend recreated a deleted arena or experiment](bug-resent-creation.md)
+- [A resent program save got 409 although it was stored](bug-resent-save-conflicts.md)
+- [Results omitted program versions, and a student could erase a round's inputs](bug-results-omit-program-versions.md)
+- [A teacher exceeded the quota of running arenas](bug-running-quota-exceeded.md)
+- [The scene of an older engine's arena made a gateway loop for ever](bug-scene-of-old-engine-loops.md)
 - [A slowly sent request body had no deadline](bug-slow-request-body.md)
 - [A new controller leader confirmed a stale map](bug-stale-map-confirmed.md)
 - [A sequencer that was cut from the controller's leader kept a stale map](bug-stale-map-on-cut-sequencer.md)
+- [One student's replays blocked a gateway's teachers](bug-student-replays-block-teachers.md)
+- [A removed student took the teacher's share of request bodies](bug-student-takes-upload-share.md)
 - [A TLS response lost its end for a slow reader](bug-tls-response-truncated.md)

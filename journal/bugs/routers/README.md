@@ -17,3 +17,4 @@ Fan-out, viewers and relays.
 - [A slow path alternated between direct and relayed](bug-7-relay-flapping.md)
 - [A clear removed students whose routers were cut off](bug-clear-without-routers.md)
 - [Replicas stayed on simulators that no router reached](bug-replicas-unreachable-by-routers.md)
+- [Routers subscribed to each other and kept an empty arena awake](bug-router-cycle-keeps-arena-awake.md)

@@ -7,7 +7,10 @@ Replicas, suspension and admission.
 - [A saturated cluster kept admitting classes](bug-5.22-shared-core-admission.md)
 - [Acknowledged commands of a suspended arena never resolved](bug-7-commands-of-suspended-arena.md)
 - [A join returned without a rover if the arena was suspended at that moment](bug-claim-in-suspended-arena.md)
+- [Jitter, or one slow arena, closed admission while cores were free](bug-delay-closes-admission.md)
 - [A second fault stops views while no router reaches two simulators](bug-gaps-in-moves-from-unreachable-simulators.md)
+- [Arenas whose admission was taken back stayed awake](bug-held-arenas-are-unlogged.md)
+- [A leader change forgot the exits that suspend a large arena](bug-leader-change-forgets-interruptions.md)
 - [A leader change restarted the delay of a suspended arena's trial](bug-leader-change-restarts-trial-delay.md)
 - [Arenas that exceed the memory of simulators were not suspended](bug-memory-crashes-after-suspect-ticks.md)
 - [Simulators stayed unreachable after a cut that outlasted the controller](bug-outdated-unreachable-simulators.md)

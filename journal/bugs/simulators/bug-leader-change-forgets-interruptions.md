@@ -8,7 +8,7 @@
 memory. A new leader also took none of the running replicas for loaded, so it missed the next interruption too. Simulators that thrash are just what slows a sequencer on the same host.
 
 **Fix.** The leader logs the count with a replica change. It is no replicated state, so no format changes: each member remembers the newest one that it applied, like
-the time of a suspension. A replica that has caught up counts as loaded. The test also reads the state after its last restart, not only before it.
+the time of a suspension. A replica that has caught up counts as loaded.
 
 **Rejected.** Counting the logged changes with `has_lost_majority`: those include cuts of the network, which must not suspend an arena.
 

@@ -7,6 +7,8 @@ The web app and its code panel.
 - [Experiments had another range than was marked, and Create was not repeatable](bug-3.20-recorded-range-and-repeated-create.md)
 - [Faults of the code panel](bug-5.23-code-panel.md)
 - [A dead shortcut, clipped axis labels and blank names](bug-5.24-shortcuts-labels-blank-names.md)
+- ["Approve all" published hidden names and those of removed students](bug-approve-all-shows-hidden-names.md)
+- [88 bytes of blocks froze the teacher's page](bug-blocks-freeze-page.md)
 - [A slow loop in a browser read the view of its previous iteration](bug-browser-loop-reads-old-view.md)
 - [A client in the code panel read another client's rays](bug-code-panel-clients-share-sensors.md)
 - [`close()` did not close a program's arena](bug-code-panel-close.md)
@@ -19,10 +21,17 @@ The web app and its code panel.
 - [Queries in the code panel returned the view's own objects](bug-code-panel-shares-results.md)
 - [The SDKs changed some names in CSV](bug-csv-names-differ.md)
 - [The web app copied a link that no longer worked](bug-dashboard-copies-dead-link.md)
+- [Students with one name read and overwrote each other's programs](bug-drafts-shared-by-name.md)
+- [The page stated what it did not know](bug-false-statements.md)
 - [A fork's plot followed the wrong body through a reset](bug-fork-plot-follows-wrong-body.md)
+- [Keys meant for a dialog or an editor drove the rover, and one key had two effects](bug-keys-act-twice.md)
 - [A page stayed closed after a key rotation or a restore](bug-lead-page-stays-closed.md)
 - [A replay from before the retained history got 400](bug-lead-replay-before-first-tick.md)
 - [A login page confirmed a revocation](bug-login-page-confirms-request.md)
-- [The Push tool made light bodies oscillate](bug-push-oscillates.md)
 - [A lesson overwrote the previous lesson's program](bug-one-draft-per-name.md)
-- [The page stated what it did not know](bug-false-statements.md)
+- [The Push tool made light bodies oscillate](bug-push-oscillates.md)
+- [Python in the page skipped actions and printed "Finished."](bug-python-skips-waits.md)
+- [The Results dialog credited the wrong team, counted a correction twice, and went stale](bug-results-dialog-miscounts.md)
+- [The page said "saved" for text that the servers lacked, and lost edits](bug-saved-without-newest-version.md)
+- [Every position, size and color field of the scene editor failed](bug-scene-editor-fields-fail.md)
+- [On a slow connection, the editor opened JavaScript instead of the student's program](bug-slow-list-opens-wrong-language.md)
