@@ -178,7 +178,11 @@ class LastTickTest(RoundTripTest):
         path.write_bytes(content)
 
     async def test_import_that_ends_at_the_greatest_tick(self) -> None:
+        async def has_verified_tick() -> bool:
+            return (await self.call(self.admin, "GET", self.arena))["verified_tick"] >= 1
+
         await self.pause_arena(self.arena_id)
+        await wait_until(has_verified_tick)
         path = self.cluster.directory / "file"
         await self.check_command("checkpoint", "save", self.arena_id, path, "--tick", 1)
         _, scene = await send_request(self.url, "GET", f"{self.arena}/scene", self.admin)
