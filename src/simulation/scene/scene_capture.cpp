@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "simulation/formats/fixed_math.hpp"
 #include "simulation/scene/rule_checks.hpp"
@@ -47,6 +48,7 @@ class SceneCapture {
     scene_.body_names.clear();
     if (scene_.match) {
       scene_.match->tagged_bodies.clear();
+      collect_returned_bodies(world.find_match().value());
     }
   }
 
@@ -72,9 +74,18 @@ class SceneCapture {
       if (!new_ids_.contains(joint.body_a) || !new_ids_.contains(joint.body_b)) {
         continue;
       }
+      const bool is_returned =
+          returned_ids_.contains(joint.body_a) || returned_ids_.contains(joint.body_b);
+      if (is_returned && !is_scene_joint(joint)) {
+        continue;
+      }
+      // A document has no target, so the motor holds its position.
+      if (world_.has_motor_target(id)) {
+        joint.motor_speed = 0;
+      }
       joint.body_a = new_ids_[joint.body_a];
       joint.body_b = new_ids_[joint.body_b];
-      if (joint.type == physics::JointType::kRevolute && joint.has_limits) {
+      if (joint.type == physics::JointType::kRevolute && joint.has_limits && !is_returned) {
         // A new hinge counts its angle from the pose at its creation.
         const physics::Fixed angle = source.find_joint_position(id).value();
         for (physics::Fixed* limit : {&joint.lower_limit, &joint.upper_limit}) {
@@ -90,17 +101,51 @@ class SceneCapture {
   world::Scene take_scene() { return std::move(scene_); }
 
  private:
+  [[nodiscard]] bool is_scene_joint(const physics::JointDefinition& joint) const {
+    return scene_pairs_.contains({joint.body_a, joint.body_b});
+  }
+
+  /// Collects the bodies that rules return, and those that the scene's joints connect to them.
+  void collect_returned_bodies(const world::MatchReference& match) {
+    const world::EngineView source = world_.get_engine();
+    first_body_id_ = match.state.scoreboard.status.first_body_id;
+    for (const physics::JointDefinition& joint : original_.joints) {
+      scene_pairs_.emplace(BodyId{first_body_id_.value + joint.body_a.value - 1},
+                           BodyId{first_body_id_.value + joint.body_b.value - 1});
+    }
+    std::multimap<BodyId, BodyId> neighbor_ids;
+    for (const JointId id : source.get_joint_ids()) {
+      if (const physics::JointDefinition joint = source.find_joint(id).value();
+          is_scene_joint(joint)) {
+        neighbor_ids.insert({{joint.body_a, joint.body_b}, {joint.body_b, joint.body_a}});
+      }
+    }
+    const match::BodySelector tags = find_returned_tags(match.definition);
+    std::vector<BodyId> pending_ids;
+    for (const auto& [id, body] : match.state.bodies.get_entries()) {
+      if ((body.selector & tags) != 0) {
+        pending_ids.push_back(id);
+      }
+    }
+    while (!pending_ids.empty()) {
+      const BodyId id = pending_ids.back();
+      pending_ids.pop_back();
+      const uint32_t index = id.value - first_body_id_.value;
+      if (index < original_.bodies.size() &&
+          original_.bodies[index].type != physics::BodyType::kStatic &&
+          returned_ids_.insert(id).second) {
+        for (auto [entry, end] = neighbor_ids.equal_range(id); entry != end; ++entry) {
+          pending_ids.push_back(entry->second);
+        }
+      }
+    }
+  }
+
   void add_body(BodyId id, physics::BodyDefinition body) {
     const auto match = world_.find_match();
     const match::BodySelector tags = match ? match->state.bodies.get_value(id).selector : 0;
-    if (tags != 0 && (tags & find_returned_tags(match->definition)) != 0) {
-      const uint32_t index = id.value - match->state.scoreboard.status.first_body_id.value;
-      const auto is_joined = [&](const physics::JointDefinition& joint) {
-        return joint.body_a.value == index + 1 || joint.body_b.value == index + 1;
-      };
-      if (index < original_.bodies.size() && std::ranges::none_of(original_.joints, is_joined)) {
-        body = original_.bodies[index];
-      }
+    if (returned_ids_.contains(id)) {
+      body = original_.bodies[id.value - first_body_id_.value];
     }
     if (!physics::validate_spin(body)) {
       body.angular_velocity = 0;
@@ -125,6 +170,10 @@ class SceneCapture {
   world::Scene scene_;
   physics::Engine engine_;
   std::map<BodyId, BodyId> new_ids_;
+  /// The following are set only for a match.
+  BodyId first_body_id_;
+  std::set<std::pair<BodyId, BodyId>> scene_pairs_;
+  std::set<BodyId> returned_ids_;
 };
 
 }  // namespace

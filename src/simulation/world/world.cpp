@@ -97,6 +97,11 @@ const Controls& World::get_controls() const {
   return *std::visit([](const auto& world) { return &world.get_controls(); }, world_);
 }
 
+bool World::has_motor_target(JointId joint_id) const {
+  const auto* world = std::get_if<CurrentWorld>(&world_);
+  return world != nullptr && world->has_motor_target(joint_id);
+}
+
 const Ownership& World::get_ownership() const {
   return *std::visit([](const auto& world) { return &world.get_ownership(); }, world_);
 }

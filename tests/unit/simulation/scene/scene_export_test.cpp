@@ -120,6 +120,43 @@ TEST(SceneExport, KeepsAnOpenDoorAndOmitsACoveredStartAndTheRuleOfARemovedBody) 
   EXPECT_EQ(scene.permissions.body_quota, 0);
 }
 
+TEST(SceneExport, ReturnedMechanismKeepsItsStartsAndLimits) {
+  world::World world = create_world(R"({"linear_damping": 1,
+    "bodies": [{"name": "ball", "radius": 0.2, "velocity": [3, 0], "tags": ["ball"]},
+               {"name": "tail", "radius": 0.2, "position": [-1, 0], "velocity": [0, 3]},
+               {"name": "tip", "radius": 0.2, "position": [-2, 0]},
+               {"name": "crate", "radius": 0.2, "position": [0, -5], "velocity": [1, 0]}],
+    "joints": [{"type": "revolute", "body_a": "ball", "body_b": "tail", "limits": [-1, 1]},
+               {"type": "distance", "body_a": "tip", "body_b": "tail"}],
+    "match": {"zones": [{"name": "goal", "radius": 1, "position": [9, 0]}], "rules": [
+      {"when": "enter", "body": "ball", "zone": "goal", "actions": [{"type": "return_body"}]}]}})");
+  run_command(world, world::JointCommand{{.body_a = {1}, .body_b = {4}}}, 60);
+  ASSERT_EQ(world.get_engine().get_joint_ids().size(), 3);
+  const world::Scene expected = get_scene(world);
+  const world::Scene actual = get_scene(create_world(export_scene(world).value()));
+  for (size_t index = 0; index < 4; ++index) {
+    EXPECT_EQ(actual.bodies.at(index) == expected.bodies[index], index != 3) << index;
+  }
+  ASSERT_EQ(actual.joints.size(), 2);
+  EXPECT_EQ(actual.joints[0].upper_limit, physics::kFixedOne);
+}
+
+TEST(SceneExport, MotorThatMovesToATargetHoldsItsPosition) {
+  world::World world = create_world(R"({
+    "bodies": [{"name": "base", "type": "static", "size": [0.3, 0.3]},
+               {"name": "arm", "size": [2, 0.2], "position": [1, 0]}],
+    "joints": [{"type": "revolute", "body_a": "base", "body_b": "arm", "anchor_a": [0, 0],
+                "motor_force_max": 200}]})");
+  run_command(world,
+              world::SetMotorCommand{
+                  .joint_id = {1}, .speed = physics::to_fixed(0.5), .target = physics::kFixedOne},
+              10);
+  ASSERT_NE(world.get_engine().find_joint({1}).value().motor_speed, 0);
+  world::World copy = create_world(export_scene(world).value());
+  run_command(copy, world::SetPausedCommand{false}, 300);
+  EXPECT_NEAR(physics::to_double(copy.get_engine().find_joint_position({1}).value()), 0, 0.01);
+}
+
 TEST(SceneExport, BallThatRulesReturnKeepsItsStart) {
   world::World world = create_world(R"({"kind": "football"})");
   run_command(world, world::DragCommand{{9}, physics::to_fixed(0, 3), 60}, 60);
