@@ -12,9 +12,10 @@
 
 Ranges of ids bound the size by the number of connected participants, however many have left.
 
-A wrong absence costs a student little: they enter as soon as they drive, if the phase has `can_join`. After a change of leader or the loss of a router,
-everyone is without a connection for a moment, so the leader then lists nobody, for as long as it would also clear nobody.
+A student who is listed enters with a claim or a drive, if the phase has `can_join`. [An SDK that finds its player waiting claims by itself](bugs/physics/bug-reconnected-student-misses-round.md).
+After a change of leader or the loss of a router, everyone is without a connection for a moment, so the leader then lists nobody for 3.5 s, and for 8 s after its restart or an outage of all routers.
+Waiting for as long as it would also clear nobody [was wrong](bugs/physics/bug-dead-router-disables-absences.md).
 
-**Teachers.** The world sees the role of each command, so this needs no presence. A teacher who never plays could not try her own match, so she plays while no student does.
+**Teachers.** The world sees the role of each command, but engine 4 did not keep it, so the leader also lists the connected teachers. A teacher who never plays could not try her own match, so she plays while no student does.
 
 A student who leaves during a round stays in it.

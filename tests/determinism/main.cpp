@@ -140,17 +140,24 @@ std::vector<Run> list_version_4_runs() {
   return assign_hashes(std::move(runs), kVersion4Hashes);
 }
 
-/// Returns the runs that end in the newest engine version. It shares its kernels with version 4, so
-/// these cover only the upgrades and the rules that differ.
+/// Returns the runs that end in the newest engine version. It shares its kernels with version 4,
+/// whose long streams it does not repeat.
 std::vector<Run> list_current_runs() {
+  using enum CommandStream::Profile;
   using enum world::WorldRun::Kind;
-  return assign_hashes(
-      {make_stream_run(CommandStream::Profile::kFloor, 33, 80, 200, kNewestEngineVersion),
-       make_stream_run(CommandStream::Profile::kExtreme, 34, 20, 100, kNewestEngineVersion),
-       make_world_run({kSideView, {3, kNewestEngineVersion}}),
-       make_world_run({kMatch, {4, kNewestEngineVersion}}),
-       make_world_run({kMatch, {kNewestEngineVersion, kNewestEngineVersion}})},
-      kCurrentHashes);
+  constexpr EngineVersion kVersion = kNewestEngineVersion;
+  std::vector<Run> runs = {make_stream_run(kFloor, 33, 80, 200, kVersion),
+                           make_stream_run(kExtreme, 34, 20, 100, kVersion),
+                           make_stream_run(kHeap, 35, 100, 120, kVersion),
+                           make_stream_run(kHeap, 36, 10, 200, kVersion)};
+  for (EngineVersion version = kOldestEngineVersion; version <= kVersion; ++version) {
+    runs.push_back(make_world_run({kTopDown, {version, kVersion}}));
+    runs.push_back(make_world_run({kSideView, {version, kVersion}}));
+  }
+  runs.push_back(make_world_run({kLimits, {kVersion, kVersion}}));
+  runs.push_back(make_world_run({kMatch, {4, kVersion}}));
+  runs.push_back(make_world_run({kMatch, {kVersion, kVersion}}));
+  return assign_hashes(std::move(runs), kCurrentHashes);
 }
 
 void print_current_hashes() {

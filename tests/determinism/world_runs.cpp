@@ -118,8 +118,8 @@ std::vector<OwnedCommand> draw_tick_commands(const World& world, Random& random)
   }
   if (world.find_match() && world.get_engine().get_version() >= 5 && random.draw_below(8) == 0) {
     const ParticipantId absent_id{2 + static_cast<uint32_t>(random.draw_below(4))};
-    commands.insert(commands.begin(),
-                    make_command(kTeacherId, StartRoundCommand{{{absent_id, absent_id}}}));
+    const StartRoundCommand start{{{absent_id, absent_id}}, {kTeacherId}};
+    commands.insert(commands.begin(), make_command(kTeacherId, start));
   }
   return commands;
 }

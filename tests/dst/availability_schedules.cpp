@@ -67,6 +67,25 @@ void cut_links_between_roles(Harness& harness) {
   harness.simulation.get_network().heal();
 }
 
+void stop_students_and_router(Harness& harness) {
+  /// Exceeds every time for which the leader expects reconnections.
+  constexpr Duration kDepartureTime = 15s;
+  Harness::kill_node(*harness.cluster.select_nodes(NodeRole::kRouter).back());
+  for (Participant& participant : harness.participants) {
+    if (participant.get_role() != Role::kTeacher) {
+      participant.stop();
+    }
+  }
+  harness.run_for(kDepartureTime);
+  const Instant start_time = harness.get_time();
+  harness.run_for(5s);
+  for (ArenaRecord& arena : harness.arenas) {
+    arena.student_absence = {start_time, harness.get_time()};
+  }
+  harness.cluster.start_all_nodes();
+  std::ranges::for_each(harness.participants, &Participant::start);
+}
+
 void restart_processes_without_minority(Harness& harness) {
   constexpr Duration kElectionTimeout = 2s;
   Random& random = harness.random;

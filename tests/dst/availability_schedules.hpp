@@ -26,4 +26,7 @@ void crash_simulators_until_suspension(Harness& harness);
 /// then arrive before its next epoch opens.
 void isolate_clients_beyond_expiry(Harness& harness);
 
+/// One router stays down, and teachers start rounds long after all students have left.
+void stop_students_and_router(Harness& harness);
+
 }  // namespace tickarena::dst

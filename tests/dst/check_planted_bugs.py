@@ -37,6 +37,22 @@ class PlantedBug:
 
 PLANTED_BUGS = [
     PlantedBug(
+        "list_connected_student",
+        ("attendance",),
+        "src/roles/sequencer/leadership/round_absences.cpp",
+        "sessions->is_connected(id)",
+        "sessions->is_connected(id) && id.value != 2",
+        schedule="attendance",
+    ),
+    PlantedBug(
+        "await_dead_router",
+        ("attendance",),
+        "src/roles/sequencer/leadership/router_outage_tracker.cpp",
+        "disconnected_id && !has_connected_router",
+        "disconnected_id || !has_connected_router",
+        schedule="attendance",
+    ),
+    PlantedBug(
         "evict_without_read_back",
         ("saved",),
         "src/roles/sequencer/storage/pack_store.cpp",

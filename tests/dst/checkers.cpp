@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
@@ -15,6 +16,7 @@ struct LogPosition {
   Tick tick;
   uint32_t index = 0;
   ByteView payload;
+  const pb::LoggedCommand* command = nullptr;
 };
 
 using CommandKey = std::pair<SessionId, uint64_t>;
@@ -34,12 +36,12 @@ LogIndexByCommand index_log(const History& history) {
     for (const pb::LoggedTick& tick : page.ticks()) {
       uint32_t index = 0;
       for (const pb::LoggedCommand& command : tick.commands()) {
-        // The leader appends the absent participants to a start_round.
+        // check_attendance() checks what the leader appends to a start_round.
         const ByteView data = command.data();
         const ByteView payload =
             data.starts_with(world::StartRoundCommand::kType) ? data.substr(0, 1) : data;
         positions.emplace(CommandKey{{command.session_id()}, command.sequence()},
-                          LogPosition{Tick{tick.tick()}, index++, payload});
+                          LogPosition{Tick{tick.tick()}, index++, payload, &command});
       }
     }
   }
@@ -380,12 +382,66 @@ std::optional<Violation> check_staleness(const ArenaRecord& record) {
   return std::nullopt;
 }
 
+std::optional<Violation> check_attendance(const ArenaRecord& record, const History& history) {
+  // Each log generation numbers its participants independently.
+  if (!record.has_match || record.rollback) {
+    return std::nullopt;
+  }
+  const LogIndexByCommand log = index_log(history);
+  // From an epoch's first acknowledgement until its last saved command was sent.
+  std::map<std::tuple<ParticipantId, SessionId, uint32_t>, TimeInterval> open_epochs;
+  std::vector<std::pair<TimeInterval, LogPosition>> round_starts;
+  std::set<ParticipantId> student_ids;
+  for (const CommandRecord& command : record.commands) {
+    const std::vector<LogPosition> copies = find_copies(log, command);
+    if (copies.empty() || command.acknowledgements.empty()) {
+      continue;
+    }
+    const SentCopy& copy = command.copies.back();
+    const ParticipantId sender_id{copies[0].command->participant_id()};
+    TimeInterval& interval = open_epochs[{sender_id, command.session_id, copy.epoch}];
+    interval = {std::min(interval.start_time, command.outcome_time),
+                std::max(interval.end_time, copy.time)};
+    if (!copies[0].command->is_teacher()) {
+      student_ids.insert(sender_id);
+    } else if (command.payload.starts_with(world::StartRoundCommand::kType)) {
+      round_starts.emplace_back(TimeInterval{copy.time, command.outcome_time}, copies[0]);
+    }
+  }
+  for (const auto& [start_interval, position] : round_starts) {
+    const auto start =
+        std::get<world::StartRoundCommand>(world::decode_command(position.command->data()).value());
+    const auto is_absent = [&](ParticipantId id) {
+      return std::ranges::any_of(start.absent_participants,
+                                 [&](const auto& range) { return range.contains(id); });
+    };
+    for (const auto& [key, interval] : open_epochs) {
+      if (const ParticipantId id = std::get<0>(key);
+          interval.contains(start_interval) && is_absent(id)) {
+        return make_violation("attendance", record,
+                              "tick {} lists the connected participant {} as absent", position.tick,
+                              id);
+      }
+    }
+    const bool is_vacant =
+        record.student_absence && record.student_absence->contains(start_interval);
+    for (const ParticipantId id : student_ids) {
+      if (std::ranges::count(start.teacher_ids, id) != 0 || (is_vacant && !is_absent(id))) {
+        return make_violation("attendance", record,
+                              "tick {} lists student {} as a teacher, or omits their absence",
+                              position.tick, id);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<Violation> check_promises(const ArenaRecord& record, const History& history) {
   std::vector<Violation> violations;
   for (const std::optional<Violation>& violation :
        {check_saved_commands(record, history), check_identical_state(record, history),
         check_tick_order(record), check_outcomes(record, history), check_expiry(record, history),
-        check_staleness(record)}) {
+        check_staleness(record), check_attendance(record, history)}) {
     if (violation) {
       violations.push_back(*violation);
     }

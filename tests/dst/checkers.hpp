@@ -35,6 +35,11 @@ std::optional<Violation> check_expiry(const ArenaRecord& record, const History& 
 /// view is within 250 ms of the newest tick, and a paused arena is never shown as live.
 std::optional<Violation> check_staleness(const ArenaRecord& record);
 
+/// "attendance" (docs/matches.md): no `start_round` lists a participant as absent whose epoch was
+/// open before and after it, or a student as a teacher. During ArenaRecord::student_absence, all
+/// students are listed.
+std::optional<Violation> check_attendance(const ArenaRecord& record, const History& history);
+
 std::vector<Violation> check_promises(const ArenaRecord& record, const History& history);
 
 }  // namespace tickarena::dst

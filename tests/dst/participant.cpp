@@ -221,8 +221,9 @@ CommandRecord& Participant::get_command_record(client::CommandId id) {
 }
 
 void Participant::on_command_sent(client::CommandId id, const protocol::SubmitCommand& message) {
-  get_command_record(id).copies.push_back(
-      {message.sequence, simulation_.get_time(), message.expiry_tick});
+  get_command_record(id).copies.push_back({message.sequence, simulation_.get_time(),
+                                           message.expiry_tick,
+                                           get_command_session()->get_epoch()});
   has_sent_command_ = true;
 }
 

@@ -44,6 +44,7 @@ class Participant final : private client::ArenaObserver {
   [[nodiscard]] bool has_unresolved_commands() const;
   [[nodiscard]] SimulatedMachine& get_machine() { return machine_; }
   [[nodiscard]] ArenaId get_arena_id() const { return record_.arena_id; }
+  [[nodiscard]] Role get_role() const { return options_.join.role; }
   [[nodiscard]] bool uses_gateways() const { return options_.uses_gateways; }
 
  private:

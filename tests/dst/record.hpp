@@ -22,6 +22,7 @@ struct SentCopy {
   uint64_t sequence = 0;
   Instant time;
   Tick expiry_tick;
+  uint32_t epoch = 0;
 };
 
 /// What one client saw of one command.
@@ -75,6 +76,15 @@ struct Rollback {
   Tick last_tick;
 };
 
+struct TimeInterval {
+  Instant start_time = kNever;
+  Instant end_time;
+
+  [[nodiscard]] bool contains(const TimeInterval& other) const {
+    return start_time < other.start_time && other.end_time < end_time;
+  }
+};
+
 struct ArenaRecord {
   ArenaId arena_id;
   std::vector<CommandRecord> commands;
@@ -89,6 +99,8 @@ struct ArenaRecord {
   /// False if the run ended before the clients had resolved their commands.
   bool is_complete = false;
   std::optional<Rollback> rollback;
+  /// A time without faults, long before which every student's client has stopped.
+  std::optional<TimeInterval> student_absence;
 
   [[nodiscard]] Tick get_newest_tick() const {
     return commit_times.empty() ? Tick{} : commit_times.rbegin()->first;

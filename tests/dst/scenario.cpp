@@ -59,6 +59,7 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"overlapping_replacements", request_controller_replacements, ScheduleKind::kDurability, 1},
     {"recovery_after_replacement", force_recovery_after_replacement, ScheduleKind::kDataLoss, 1},
     {"resize", resize_across_dense_limit, ScheduleKind::kAvailability, 3, false, true},
+    {"attendance", stop_students_and_router, ScheduleKind::kAvailability, 1},
 });
 
 /// Returns null for a run with only random faults.
@@ -78,7 +79,8 @@ class Scenario {
   Scenario(uint64_t seed, const Schedule* schedule)
       : schedule_(schedule),
         has_gateway_students_(mix_bits(mix_bits(~seed)) % 3 == 0),
-        has_match_(mix_bits(mix_bits(~seed)) % 7 == 0),
+        has_match_(mix_bits(mix_bits(~seed)) % 7 == 0 ||
+                   (schedule != nullptr && schedule->name == "attendance")),
         harness_(seed, schedule != nullptr && schedule->needs_small_segments,
                  schedule != nullptr && schedule->kind == ScheduleKind::kDataLoss,
                  schedule != nullptr && schedule->starts_at_dense_limit) {}

@@ -19,6 +19,7 @@ class Command(NamedTuple):
     permitted_refusals: frozenset
     is_valid: bool
     expiry_tick: int = 0
+    epoch: int = 0
 
 
 class Outcome(NamedTuple):
@@ -93,6 +94,9 @@ class LoggedCommand(NamedTuple):
     # What the sequencer appended to a start_round, which `payload` omits.
     absent_ranges: tuple = ()
 
+    def lists_absence(self, participant_id):
+        return any(participant_id in ids for ids in self.absent_ranges)
+
     @property
     def is_engine_upgrade(self):
         return self.payload[:1] == bytes([UPGRADE_ENGINE]) and not self.participant_id
@@ -114,6 +118,7 @@ class TeacherAction(NamedTuple):
     # (tick, index) from a response with status 200 or 202.
     position: Optional[tuple]
     answered_at: Optional[float] = None
+    sent_at: float = 0
 
 
 class Revocation(NamedTuple):
@@ -237,6 +242,8 @@ class Record:
     scores: list = field(default_factory=list)
     # The exact (body id, owner id, x, y) of the match's moving bodies, by tick.
     match_positions: dict = field(default_factory=dict)
+    # A student of the match who has left for good. None before engine version 5.
+    departed_participant_id: Optional[int] = None
     # When `finalize-upgrade` first ran without a node of the older release.
     finalization_started_at: Optional[float] = None
     owner_requests: list = field(default_factory=list)

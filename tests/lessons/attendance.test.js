@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Api, joinArena, parseLink } from "tickarena";
 import { startCluster, TIMEOUT_MS, waitUntil } from "../e2e/cluster.js";
+import { startFaultProxy } from "../e2e/fault_proxy.js";
 
 test("a round ranks neither a student who has left nor the teacher", async (t) => {
   const cluster = await startCluster();
@@ -43,4 +44,33 @@ test("a round ranks neither a student who has left nor the teacher", async (t) =
       presentStudents.map(({ participantId }) => participantId),
     );
   }
+});
+
+test("a student whose connection is down at the start plays once it is back", async (t) => {
+  const cluster = await startCluster();
+  const arenas = [];
+  t.after(() => {
+    arenas.forEach((arena) => arena.close());
+    return cluster.stop();
+  });
+  const links = await cluster.createArena({ kind: "sumo", match: { countdown_s: 3600 } });
+  const proxy = await startFaultProxy(t, links.student);
+  for (const link of [links.teacher, proxy.link]) {
+    arenas.push(await joinArena(link, { storesIdentity: false, timeoutMs: TIMEOUT_MS }));
+  }
+  const [teacher, student] = arenas;
+  const getStatus = () => teacher.getScoreboard().players[0].status;
+  proxy.isRefusing = true;
+  proxy.resetConnections();
+  await waitUntil(async () => {
+    await teacher.resetWorld();
+    await teacher.waitForSteps(61);
+    await teacher.startRound();
+    await teacher.waitForSteps(61);
+    return getStatus() === "waiting";
+  });
+  proxy.isRefusing = false;
+  await waitUntil(() => getStatus() === "playing");
+  assert.equal(teacher.getScoreboard().players[0].participantId, student.participantId);
+  assert.equal(teacher.getScoreboard().phase, "countdown");
 });

@@ -1,5 +1,7 @@
 #include "client/binding/bound_client.hpp"
 
+#include "simulation/world/match_sections.hpp"
+
 namespace tickarena::binding {
 
 BoundClient::BoundClient(client::ArenaClientOptions options)
@@ -7,6 +9,7 @@ BoundClient::BoundClient(client::ArenaClientOptions options)
 
 Instant BoundClient::poll(Instant now) {
   update_motion(now);
+  return_to_round(now);
   const Instant deadline = core_.poll(now);
   if (core_.take_rejoin_request()) {
     add_event("rejoin", "");
@@ -32,6 +35,33 @@ Result<void> BoundClient::send_command(Instant now, uint64_t id, const world::Co
       });
 }
 
+void BoundClient::return_to_round(Instant now) {
+  const view::View* view = find_view();
+  if (view == nullptr || claim_id_ ||
+      std::exchange(handled_extension_hash_, view->get_extension_hash()) ==
+          view->get_extension_hash() ||
+      view->get_extension(view::ExtensionId{match::kDefinitionSectionId}).empty()) {
+    return;
+  }
+  const BodyId rover_id = find_rover(*view);
+  if (rover_id == BodyId{} || rover_id == handled_rover_id_) {
+    return;
+  }
+  client::CommandSession& commands = *core_.get_command_session();
+  const std::optional<match::ViewedMatch> match = world::decode_match(*view);
+  const match::Player* player =
+      match ? match->scoreboard.find_player(commands.get_participant_id()) : nullptr;
+  if (player == nullptr || player->status != match::PlayerStatus::kWaiting) {
+    handled_rover_id_ = rover_id;
+  } else if (match->definition.get_permissions(match->scoreboard.status.phase).can_join) {
+    if (const auto id =
+            commands.submit_command(now, world::encode_command(world::ClaimRoverCommand{}), {})) {
+      claim_id_ = *id;
+      handled_rover_id_ = rover_id;
+    }
+  }
+}
+
 BodyId BoundClient::find_rover(const view::View& view) {
   const client::CommandSession* commands = core_.get_command_session();
   // Each log generation numbers its participants and bodies independently.
@@ -55,29 +85,42 @@ BodyId BoundClient::find_rover(const view::View& view) {
 }
 
 void BoundClient::on_epoch_opened(const protocol::EpochOpened& opened) {
+  handled_extension_hash_ = 0;
   add_event("participant", fmt::format(R"(,"participantId":{})", opened.participant_id));
 }
 
 void BoundClient::on_command_pending(client::CommandId id) {
-  report_pending(host_ids_[id]);
+  if (id != claim_id_) {
+    report_pending(host_ids_[id]);
+  }
 }
 
 void BoundClient::on_command_acknowledged(client::CommandId id,
                                           const protocol::Acknowledgement& acknowledgement) {
+  if (id == claim_id_) {
+    return;
+  }
   input_scheduler_.record_acknowledgement(host_ids_[id], acknowledgement.command.tick);
   report_acknowledged(host_ids_[id], acknowledgement.command.tick);
 }
 
 void BoundClient::on_command_refused(client::CommandId id, const Error& error) {
+  if (id == claim_id_) {
+    claim_id_.reset();
+    handled_rover_id_ = {};
+    return;
+  }
   report_refusal(take_host_id(id), error);
 }
 
 void BoundClient::on_command_applied(const client::AppliedCommand& command) {
   if (command.may_be_abandoned) {
     on_command_refused(command.id, {ErrorCode::kOutcomeUnknown, ""});
-    return;
+  } else if (command.id == claim_id_) {
+    claim_id_.reset();
+  } else {
+    report_applied(take_host_id(command.id), command.tick, command.result);
   }
-  report_applied(take_host_id(command.id), command.tick, command.result);
 }
 
 void BoundClient::add_failure(const Error& error) {

@@ -62,11 +62,19 @@ class BoundClient final : public BoundParticipant, private client::ArenaObserver
     return get_view_session().find_reading();
   }
 
+  /// The sequencer makes a student wait who had no connection when the round started. This claims
+  /// their rover again, which admits them, as soon as the phase permits it.
+  void return_to_round(Instant now);
   uint64_t take_host_id(client::CommandId id);
   void add_failure(const Error& error);
 
   std::map<client::CommandId, uint64_t> host_ids_;
   BodyId rover_id_;
+  /// What return_to_round() has handled. Each round gives the rover a new id.
+  uint64_t handled_extension_hash_ = 0;
+  BodyId handled_rover_id_;
+  /// The unresolved claim of return_to_round(), which the host does not see.
+  std::optional<client::CommandId> claim_id_;
   LogGeneration generation_;
   client::StepCounter step_counter_;
   client::InputScheduler input_scheduler_;

@@ -96,6 +96,7 @@ class CommandSession final : public PathObserver {
   /// Returns true while commands leave at once.
   [[nodiscard]] bool is_open() const { return phase_ == Phase::kOpen; }
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  [[nodiscard]] uint32_t get_epoch() const { return epoch_; }
   /// Returns 0 until the first epoch opens.
   [[nodiscard]] ParticipantId get_participant_id() const { return participant_id_; }
   /// Returns the log generation of the participant id, and of the ticks in acknowledgements.

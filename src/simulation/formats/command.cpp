@@ -9,14 +9,21 @@
 namespace tickarena::world {
 namespace {
 
-StartRoundCommand read_round_start(ByteReader& reader) {
+std::optional<Command> read_round_start(ByteReader& reader) {
   static_assert(kParticipantIdMax - 1 == UINT16_MAX);
   StartRoundCommand command;
+  if (reader.is_complete()) {
+    return command;
+  }
+  command.teacher_ids.resize(reader.read<uint8_t>());
+  for (ParticipantId& teacher_id : command.teacher_ids) {
+    teacher_id = {reader.read<uint16_t>() + 1U};
+  }
   while (!reader.has_failed() && !reader.is_complete()) {
     command.absent_participants.push_back(
         {{reader.read<uint16_t>() + 1U}, {reader.read<uint16_t>() + 1U}});
   }
-  return command;
+  return lists_attendance(command) ? std::optional<Command>(command) : std::nullopt;
 }
 
 std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
@@ -152,6 +159,12 @@ void write_fields(const Command& command, ByteWriter& writer) {
           [&](const SetGripperCommand& gripper) { writer.write(gripper.is_closed); },
           [&](const ClaimTeamRoverCommand& claim) { writer.write(claim.team); },
           [&](const StartRoundCommand& start) {
+            if (lists_attendance(command)) {
+              writer.write(static_cast<uint8_t>(start.teacher_ids.size()));
+            }
+            for (const ParticipantId teacher_id : start.teacher_ids) {
+              writer.write(static_cast<uint16_t>(teacher_id.value - 1));
+            }
             for (const ParticipantRange& range : start.absent_participants) {
               writer.write(static_cast<uint16_t>(range.first_id.value - 1));
               writer.write(static_cast<uint16_t>(range.last_id.value - 1));
@@ -289,7 +302,7 @@ Result<void> validate_command(const Command& command) {
     return make_error(ErrorCode::kInvalidArgument,
                       "only a link can select a team; send claim_rover");
   }
-  if (lists_absences(command)) {
+  if (lists_attendance(command)) {
     return make_error(ErrorCode::kInvalidArgument, "start_round has no fields");
   }
   const auto* spawn = std::get_if<SpawnCommand>(&command);
@@ -304,9 +317,9 @@ bool requires_teacher(const Command& command) {
   return get_type(command) >= SetPausedCommand::kType;
 }
 
-bool lists_absences(const Command& command) {
+bool lists_attendance(const Command& command) {
   const auto* start = std::get_if<StartRoundCommand>(&command);
-  return start != nullptr && !start->absent_participants.empty();
+  return start != nullptr && *start != StartRoundCommand{};
 }
 
 bool requires_match(const Command& command) {

@@ -254,8 +254,12 @@ struct ParticipantRange {
 /// Resets the world and starts the countdown. The result's value is the number of the round.
 struct StartRoundCommand {
   static constexpr uint8_t kType = 23;
-  /// Those who have no connection. Only the sequencer sets it, from engine version 5 on.
+  static constexpr size_t kTeacherCountMax = UINT8_MAX;
+  // Only the sequencer sets these fields, from engine version 5 on.
+  /// Those who have no connection.
   std::vector<ParticipantRange> absent_participants;
+  /// The connected teachers. An earlier engine version did not record who claimed a rover as one.
+  std::vector<ParticipantId> teacher_ids;
 
   bool operator==(const StartRoundCommand&) const = default;
 };
@@ -350,7 +354,7 @@ enum class CommandStatus : uint8_t {
 /// Returns true if only a teacher or an admin may send `command`. Students may send the others.
 [[nodiscard]] bool requires_teacher(const Command& command);
 
-[[nodiscard]] bool lists_absences(const Command& command);
+[[nodiscard]] bool lists_attendance(const Command& command);
 
 /// Returns true if `command` fails in a scene without a match.
 [[nodiscard]] bool requires_match(const Command& command);

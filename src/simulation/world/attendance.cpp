@@ -11,7 +11,7 @@ namespace tickarena::world {
 
 bool Attendance::has_included_student() const {
   return std::ranges::any_of(match_.scoreboard.players, [&](const match::Player& player) {
-    return !match_.teachers.contains(player.id) &&
+    return !match_.teachers.contains(player.id) && player.status != match::PlayerStatus::kWaiting &&
            state_.rover_starts.contains(get_rover_id(player));
   });
 }
@@ -56,13 +56,16 @@ void Attendance::record_teacher(ParticipantId teacher_id) {
   }
 }
 
-void Attendance::select_players(std::span<const ParticipantRange> absent_participants) {
+void Attendance::select_players(const StartRoundCommand& command) {
+  for (const ParticipantId teacher_id : command.teacher_ids) {
+    match_.teachers.assign(teacher_id, 1);
+  }
   match_.teachers.erase_if(
       [&](const auto& entry) { return !state_.ownership.rovers.contains(entry.key); });
   moves_excluded_rovers_ = true;
   std::vector<match::Player>& players = match_.scoreboard.players;
   for (match::Player& player : players) {
-    if (std::ranges::any_of(absent_participants,
+    if (std::ranges::any_of(command.absent_participants,
                             [&](const auto& range) { return range.contains(player.id); })) {
       exclude_player(player);
     }

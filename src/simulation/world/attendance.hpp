@@ -13,7 +13,7 @@ class Attendance {
       : state_(state), events_(events), match_(*state.match) {}
 
   /// Follows MatchController::enter_lobby().
-  void select_players(std::span<const ParticipantRange> absent_participants);
+  void select_players(const StartRoundCommand& command);
   /// Follows the creation of the rover of `teacher_id`.
   void record_teacher(ParticipantId teacher_id);
   /// Precedes the entry of a student, who may take a teacher's start and position in a team.

@@ -68,7 +68,7 @@ void CommandExecutor::execute_command(const TickCommand& command) {
 CommandExecutor::Outcome CommandExecutor::decode_and_apply(ByteView data) {
   const Result<Command> command = decode_command(data);
   if (!command || sender_.value == 0 ||
-      (lists_absences(*command) && state_.engine.get_version() < 5)) {
+      (lists_attendance(*command) && state_.engine.get_version() < 5)) {
     return unexpected(kInvalid);
   }
   if (!is_teacher_ && state_.ownership.blocked_participants.contains(sender_)) {
@@ -310,8 +310,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/)
   return reset_world({});
 }
 
-CommandExecutor::Outcome CommandExecutor::reset_world(
-    std::span<const ParticipantRange> absent_participants) {
+CommandExecutor::Outcome CommandExecutor::reset_world(const StartRoundCommand& command) {
   if (state_.tick < state_.counters.next_reset_tick) {
     return unexpected(kTooFrequent);
   }
@@ -326,12 +325,7 @@ CommandExecutor::Outcome CommandExecutor::reset_world(
   }
   if (state_.match) {
     get_match().enter_lobby();
-    // The sender's rover may be older than engine version 5. The only participant of an offline
-    // simulation is a student, who also resets the world.
-    if (state_.engine.get_version() >= 5 && state_.ownership.rovers.get_size() > 1) {
-      state_.match->teachers.assign(sender_, 1);
-    }
-    Attendance(state_, events_).select_players(absent_participants);
+    Attendance(state_, events_).select_players(command);
   }
   events_.is_reset = true;
   return 0;
@@ -410,7 +404,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const StartRoundCommand& command
   if (phase == match::Phase::kCountdown || phase == match::Phase::kRunning) {
     return unexpected(kWrongPhase);
   }
-  return reset_world(command.absent_participants).map([&](uint32_t /*value*/) {
+  return reset_world(command).map([&](uint32_t /*value*/) {
     get_match().start_countdown();
     return state_.match->scoreboard.status.round;
   });
@@ -439,8 +433,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const AnnounceNamesCommand& /*co
 
 bool CommandExecutor::is_return_to_play(const Command& command) const {
   if (std::holds_alternative<DriveCommand>(command)) {
-    const match::Phase phase = state_.match->scoreboard.status.phase;
-    return state_.scene->match->get_permissions(phase).can_drive && is_driving_command(command);
+    return is_driving_command(command);
   }
   return std::holds_alternative<ClaimRoverCommand>(command) ||
          std::holds_alternative<ClaimTeamRoverCommand>(command);

@@ -24,7 +24,7 @@ class CommandExecutor {
   using BodyLookup = tl::expected<BodyId, CommandStatus>;
 
   Outcome decode_and_apply(ByteView data);
-  Outcome reset_world(std::span<const ParticipantRange> absent_participants);
+  Outcome reset_world(const StartRoundCommand& command);
   /// Returns true if `command` shows that a student who waits is ready to play.
   [[nodiscard]] bool is_return_to_play(const Command& command) const;
 

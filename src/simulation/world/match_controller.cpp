@@ -76,10 +76,10 @@ Result<BodyId> MatchController::add_rover(ParticipantId participant_id, match::T
     if (players.size() >= match::kPlayerCountMax) {
       return make_error(ErrorCode::kLimitExceeded, "the round has {} players", players.size());
     }
-    if (!is_teacher) {
+    const bool can_join = definition_.get_permissions(scoreboard_.status.phase).can_join;
+    if (can_join && !is_teacher) {
       Attendance(state_, events_).exclude_teachers();
     }
-    const bool can_join = definition_.get_permissions(scoreboard_.status.phase).can_join;
     position = players.insert(
         position, {.id = participant_id,
                    .team = team != 0 ? team : select_smallest_team(),
@@ -322,6 +322,13 @@ void MatchController::stop_player(Player& player, PlayerStatus status) {
 bool MatchController::has_too_few_players() const {
   return std::cmp_less_equal(std::ranges::count_if(scoreboard_.players, &Player::is_playing),
                              definition_.remaining_player_count);
+}
+
+bool MatchController::has_only_inactive_players() const {
+  // Inherited players have the highest ids.
+  const std::vector<Player>& players = scoreboard_.players;
+  return !players.empty() && !players.front().is_inherited() &&
+         std::ranges::none_of(players, &Player::is_playing);
 }
 
 void MatchController::add_event(match::Event event) {

@@ -39,6 +39,8 @@ class MatchController {
   void stop_player(match::Player& player, match::PlayerStatus status);
   /// Returns true if so few players are playing that the round ends.
   [[nodiscard]] bool has_too_few_players() const;
+  /// Returns true if the round has players of this arena, and none of them plays.
+  [[nodiscard]] bool has_only_inactive_players() const;
 
   /// Sets the number, and the round and clock unless `event` has a round.
   void add_event(match::Event event);

@@ -39,7 +39,11 @@ uint64_t update_match_hash(MatchState& state) {
   state.has_scoreboard_changed = std::exchange(state.scoreboard_hash, hash) != hash;
   hash += state.past_rounds_hash;
   visit_maps(state, [&](const auto& map) { hash = hash_bytes(map.get_bytes(), hash); });
-  return state.teachers.get_size() != 0 ? hash_bytes(state.teachers.get_bytes(), hash) : hash;
+  // The role of a single player has no effect, and an offline simulation has no roles.
+  const std::vector<match::Player>& players = state.scoreboard.players;
+  return state.teachers.get_size() != 0 && players.size() > 1 && !players[1].is_inherited()
+             ? hash_bytes(state.teachers.get_bytes(), hash)
+             : hash;
 }
 
 void write_match_state(ByteWriter& writer, physics::EngineVersion version,

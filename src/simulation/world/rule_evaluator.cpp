@@ -32,6 +32,7 @@ class RuleEvaluator {
       returner_.return_rovers();
     }
     if (ends_round_ || (has_stopped_player_ && controller_.has_too_few_players()) ||
+        (state_.engine.get_version() >= 5 && controller_.has_only_inactive_players()) ||
         (definition_.duration_steps != 0 && clock_ >= definition_.duration_steps)) {
       controller_.end_round();
     }

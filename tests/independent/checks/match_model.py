@@ -11,6 +11,7 @@ RESET_INTERVAL_TICKS = 60
 ADMISSIONS = {
     (payloads.CLAIM_ROVER, "countdown"),
     (payloads.CLAIM_ROVER, "running"),
+    (payloads.DRIVE, "countdown"),
     (payloads.DRIVE, "running"),
 }
 
@@ -123,7 +124,7 @@ class MatchModel:
         if self.board.phase == "countdown" and self.clock == 0:
             self.board = self.board._replace(phase="running")
         elif self.board.phase == "running":
-            previous_clocks, had_players = self.entry_clocks, bool(self.list_playing_ids())
+            previous_clocks = self.entry_clocks
             self.passed_keys = {
                 (body_id, name)
                 for body_id, _, x, y in bodies
@@ -142,8 +143,7 @@ class MatchModel:
             for index, rule in enumerate(self.match["rules"]):
                 for subject in self.list_subjects(index, rule, sorted(bodies), previous_clocks):
                     self.run_actions(rule, *subject)
-            is_time_up = self.clock == count_steps(self.match["duration_s"])
-            if is_time_up or (had_players and not self.list_playing_ids()):
+            if self.clock == count_steps(self.match["duration_s"]) or not self.list_playing_ids():
                 self.board = self.board._replace(phase="finished")
         # A rover that waits has no path, since it is put at a start when it returns.
         owner_ids = {0, *self.list_playing_ids()}

@@ -396,6 +396,21 @@ def alter_late_joiners_scoreboard(record):
     record.deliveries = [snapshot._replace(payload=payload)]
 
 
+def replace_absences(record, absent_ranges):
+    log = record.histories[record.scores[0].arena_id].commands
+    log.update({t: [c._replace(absent_ranges=absent_ranges) for c in log[t]] for t in log})
+
+
+def list_connected_students(record):
+    record.commands = [command._replace(epoch=1) for command in record.commands]
+    replace_absences(record, (range(1, 3),))
+
+
+def omit_departed_student(record):
+    record.departed_participant_id = record.departed_participant_id or 1
+    replace_absences(record, ())
+
+
 def read_outdated_score(record):
     record.scores.append(record.scores[0]._replace(tick=0, sent_at=math.inf))
 
@@ -517,6 +532,8 @@ MUTATIONS_BY_CHECK = {
         alter_late_joiners_scoreboard,
     ],
     scores.check_results_are_current: [read_outdated_score],
+    scores.check_connected_students_are_not_absent: [list_connected_students],
+    scores.check_departed_student_is_absent: [omit_departed_student],
     upgrades.check_engine_changes_at_finalization: [upgrade_engine_early, omit_engine_upgrade],
 }
 

@@ -84,3 +84,40 @@ def check_results_are_current(record):
             if action.arena_id == reading.arena_id and action.answered_at < reading.sent_at:
                 if action.position[0] > reading.tick:
                     yield f"the results of tick={reading.tick} lack {action}"
+
+
+def check_connected_students_are_not_absent(record):
+    """An epoch is open from its first saved outcome until its last saved command is sent."""
+    arena_id = record.scores[0].arena_id
+    saved_at = {(o.session_id, o.sequence): o.received_at for o in record.outcomes if o.is_saved}
+    epochs = {}
+    for command in record.commands:
+        received_at = saved_at.get((command.session_id, command.sequence))
+        if received_at and command.arena_id == arena_id:
+            key = command.participant_id, command.session_id, command.epoch
+            opened_at, used_at = epochs.get(key, (math.inf, 0))
+            epochs[key] = min(opened_at, received_at), max(used_at, command.sent_at)
+    for action in record.teacher_actions:
+        if action.arena_id == arena_id and action.status == 200:
+            tick, index = action.position
+            logged = record.histories[arena_id].commands[tick][index]
+            for (participant_id, *_), (opened_at, used_at) in epochs.items():
+                is_connected = opened_at < action.sent_at and action.answered_at < used_at
+                if is_connected and logged.lists_absence(participant_id):
+                    yield f"tick={tick} lists the connected participant_id={participant_id}"
+
+
+def check_departed_student_is_absent(record):
+    """After a failure, a start_round may list nobody. Any other lists who was absent before."""
+    log = record.histories[record.scores[0].arena_id].commands
+    departed_id, is_listed = record.departed_participant_id, False
+    if departed_id is None:
+        return
+    for tick in sorted(log):
+        for command in log[tick]:
+            if command.lists_absence(departed_id):
+                is_listed = True
+            elif is_listed and command.absent_ranges:
+                yield f"tick={tick} omits the departed participant_id={departed_id}"
+    if not is_listed:
+        yield f"no start_round lists the departed participant_id={departed_id}"

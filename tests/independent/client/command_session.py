@@ -114,6 +114,7 @@ class CommandSession:
             *(self.session_id, self.sequence, self.identity["arena_id"], self.participant_id),
             *(payload, target_tick, time.monotonic(), frozenset(permitted_refusals), is_valid),
             expiry_tick,
+            self.epoch,
         )
         self.unresolved[self.sequence] = command
         self.record.commands.append(command)

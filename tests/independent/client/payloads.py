@@ -13,7 +13,8 @@ def split_absences(payload):
     """Returns the payload as it was sent, and the ranges of ids that a start_round lists."""
     if payload[:1] != bytes([START_ROUND]):
         return payload, ()
-    pairs = struct.iter_unpack("<HH", payload[1:])
+    teacher_count = payload[1] if payload[1:] else 0
+    pairs = struct.iter_unpack("<HH", payload[2 + 2 * teacher_count :])
     return payload[:1], tuple(range(first + 1, last + 2) for first, last in pairs)
 
 

@@ -8,11 +8,14 @@ import tempfile
 import time
 
 from client import payloads
+from client.history import export_history
 from client.viewer import Viewer
 from record import ScoreReading
 
 STUDENT_COUNT = 4
 DRIVE_INTERVAL_S = 0.25
+# Far longer than the time after an election in which nobody counts as absent.
+ABSENCE_TIMEOUT_S = 90
 # The world declines an action that does not fit the round's phase.
 DECLINED_STATUS = 409
 WALLS = [
@@ -83,10 +86,26 @@ async def start_match(workload):
             await session.submit_command(payloads.encode_claim_rover())
             await session.resolve_commands()
         workload.start_sender(drive_rover(workload, session))
-    while await send_round_action(workload, payloads.START_ROUND, "start_round") != 200:
-        await asyncio.sleep(0.1)
+    await start_round_after_departure(workload)
     workload.start_sender(run_referee(workload, sessions[0].participant_id))
     workload.start_viewer(join_repeatedly(workload, viewer.identity))
+
+
+async def start_round_after_departure(workload):
+    """Starts rounds until one lists a student who has left, if the engine version has absences."""
+    arena_id, deadline = workload.match_arena_id, time.monotonic() + ABSENCE_TIMEOUT_S
+    session = await workload.join_student(arena_id)
+    await session.open_epoch()
+    session.abandon_connection(linger_s=0)
+    has_absences = (await workload.api.get_arena(arena_id))["engine_version"] >= 5
+    workload.record.departed_participant_id = session.participant_id if has_absences else None
+    while True:
+        while await send_round_action(workload, payloads.START_ROUND, "start_round") != 200:
+            await asyncio.sleep(0.1)
+        log = (await export_history(workload.api, arena_id)).commands
+        is_listed = any(c.lists_absence(session.participant_id) for t in log for c in log[t])
+        if is_listed or not has_absences or time.monotonic() > deadline:
+            return
 
 
 async def drive_rover(workload, session):

@@ -75,12 +75,14 @@ class Workload:
     async def send_action(self, arena_id, payload, body, permitted_errors=()):
         """Sends a teacher's action once, and returns the status."""
         actions = self.record.teacher_actions
-        index = len(actions)
+        index, sent_at = len(actions), time.monotonic()
         actions.append(TeacherAction(arena_id, payload, None, None))
         path = f"/v1/arenas/{arena_id}/actions"
         status, response = await self.send_once("POST", path, body, None, permitted_errors)
         position = (response["tick"], response["index"]) if status in (200, 202) else None
-        actions[index] = TeacherAction(arena_id, payload, status, position, time.monotonic())
+        actions[index] = TeacherAction(
+            arena_id, payload, status, position, time.monotonic(), sent_at
+        )
         return status
 
     async def request_arena(self, name, path, body):

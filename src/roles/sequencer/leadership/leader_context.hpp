@@ -87,7 +87,7 @@ struct LeaderContext {
   [[nodiscard]] bool may_students_reconnect(ArenaId arena_id) const {
     const auto deadline = reconnect_deadlines.find(arena_id);
     const Instant now = node.environment.get_time();
-    return now < node.router_outages.get_return_deadline() ||
+    return now < node.router_outages.get_total_outage_deadline() ||
            (deadline != reconnect_deadlines.end() && now < deadline->second);
   }
 

@@ -31,7 +31,8 @@ void RouterOutageTracker::check_links(const ClusterClient& cluster, Instant now)
     }
   }
   if (disconnected_id && !has_connected_router) {
-    await_router(*disconnected_id, now + kRouterReturnTimeout);
+    total_outage_deadline_ = now + kRouterReturnTimeout;
+    await_router(*disconnected_id, total_outage_deadline_);
   }
 }
 

@@ -18,11 +18,15 @@ class RouterOutageTracker {
   static constexpr Duration kRouterReturnTimeout = 8s;
 
   /// The previous process may have seen an outage until `now`.
-  void record_restart(Instant now) { return_deadline_ = now + kRouterReturnTimeout; }
+  void record_restart(Instant now) {
+    return_deadline_ = total_outage_deadline_ = now + kRouterReturnTimeout;
+  }
   /// Extends the deadline if students may depend on a router that has no link. Call periodically.
   void check_links(const ClusterClient& cluster, Instant now);
 
   [[nodiscard]] Instant get_return_deadline() const { return return_deadline_; }
+  /// As get_return_deadline(), but only for times at which students had no other router to move to.
+  [[nodiscard]] Instant get_total_outage_deadline() const { return total_outage_deadline_; }
   /// Returns the cause of the deadline, or nothing if that is record_restart().
   [[nodiscard]] std::optional<NodeId> get_awaited_router_id() const { return awaited_router_id_; }
 
@@ -30,6 +34,7 @@ class RouterOutageTracker {
   void await_router(NodeId router_id, Instant deadline);
 
   Instant return_deadline_{};
+  Instant total_outage_deadline_{};
   std::optional<NodeId> awaited_router_id_;
 };
 

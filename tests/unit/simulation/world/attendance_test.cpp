@@ -107,19 +107,68 @@ TEST_F(AttendanceTest, BeginsAtTheUpgradeToVersion5) {
   scene.engine_version = 4;
   start_world(encode_scene(scene));
   claim_rovers(2);
+  run_tick(std::array{TickCommand{{3}, true, encode_command(ClaimRoverCommand{})}});
   send_command(kReferee, ClaimRoverCommand{});
   EXPECT_EQ(send_command(kReferee, StartRoundCommand{{{{1}, {1}}}}), kInvalid);
   run_tick(std::array{TickCommand{{}, false, encode_engine_upgrade(5)}});
-  start_round_without({{{1}, {1}}});
+  ASSERT_EQ(send_command(kReferee, StartRoundCommand{{{{1}, {1}}}, {{3}, {kReferee}}}), kOk);
   EXPECT_FALSE(get_player(1).is_playing());
   EXPECT_TRUE(get_player(2).is_playing());
+  EXPECT_FALSE(get_player(3).is_playing());
   EXPECT_FALSE(get_player(kReferee).is_playing());
 }
 
+TEST_F(AttendanceTest, StudentWhoDrivesInTheCountdownPlays) {
+  start_document(R"({"kind": "sumo"})");
+  claim_rovers(3);
+  ASSERT_EQ(send_command(kReferee, StartRoundCommand{{{{1}, {1}}}}), kOk);
+  EXPECT_EQ(drive_rover(1, 1), kWrongPhase);
+  EXPECT_TRUE(get_player(1).is_playing());
+  EXPECT_NEAR(get_rover_distance(1, 0, 0), 5.5, 0.01);
+}
+
+TEST_F(AttendanceTest, StudentWhoCannotJoinLeavesTheRoundToTheTeacher) {
+  start_document(R"({"kind": "sumo"})");
+  send_command(kReferee, ClaimRoverCommand{});
+  start_round_without({});
+  claim_rovers(1);
+  EXPECT_TRUE(get_player(kReferee).is_playing());
+  EXPECT_EQ(get_phase(), Phase::kRunning);
+  send_command(kReferee, EndRoundCommand{});
+  start_round_without({});
+  EXPECT_TRUE(get_player(1).is_playing());
+  EXPECT_FALSE(get_player(kReferee).is_playing());
+}
+
+TEST_F(AttendanceTest, RoundEndsIfAllOfItsPlayersAreAbsent) {
+  start_document(kRace);
+  claim_rovers(2);
+  start_round_without({{{1}, {2}}});
+  run_tick();
+  EXPECT_EQ(get_phase(), Phase::kFinished);
+}
+
+TEST_F(AttendanceTest, HashDependsOnRolesOnlyWithSeveralPlayers) {
+  const auto compute_hash = [&](bool is_teacher, uint32_t student_count) {
+    start_document(R"({"kind": "football"})");
+    run_tick(std::array{TickCommand{{kReferee}, is_teacher, encode_command(ClaimRoverCommand{})}});
+    claim_rovers(student_count);
+    StartRoundCommand command;
+    command.teacher_ids.assign(is_teacher ? 1 : 0, {kReferee});
+    EXPECT_EQ(send_command(kReferee, command), kOk);
+    return get_world().get_hash();
+  };
+  EXPECT_EQ(compute_hash(true, 0), compute_hash(false, 0));
+  EXPECT_NE(compute_hash(true, 1), compute_hash(false, 1));
+}
+
 TEST(RoundAbsences, ClientCannotSendThem) {
-  const Command command = StartRoundCommand{{{{1}, {kParticipantIdMax}}}};
-  EXPECT_EQ(decode_command(encode_command(command)), command);
-  EXPECT_FALSE(validate_command(command));
+  for (const Command& command : {Command(StartRoundCommand{{{{1}, {kParticipantIdMax}}}}),
+                                 Command(StartRoundCommand{.teacher_ids = {{1}, {9}}})}) {
+    EXPECT_EQ(decode_command(encode_command(command)), command);
+    EXPECT_FALSE(validate_command(command));
+  }
+  EXPECT_FALSE(decode_command(encode_command(StartRoundCommand{}) + '\0'));
 }
 
 }  // namespace
