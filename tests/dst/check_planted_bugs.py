@@ -77,7 +77,7 @@ PLANTED_BUGS = [
         "reserve_beyond_quota",
         ("quota",),
         "src/roles/sequencer/state/directory_state.cpp",
-        "count_max - 1",
+        "count_max - (is_counted ? 0 : 1)",
         "count_max",
     ),
     PlantedBug(

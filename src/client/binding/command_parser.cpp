@@ -375,7 +375,7 @@ world::Command read_command(std::string_view name, FieldReader& reader) {
 Result<world::Command> parse_command(std::string_view text) {
   const std::string_view name = text.substr(0, text.find(' '));
   FieldReader reader(split_words(text.substr(name.size())));
-  const world::Command command = read_command(name, reader);
+  world::Command command = read_command(name, reader);
   TICKARENA_RETURN_IF_ERROR(reader.get_result());
   TICKARENA_RETURN_IF_ERROR(world::validate_command(command));
   return command;

@@ -27,7 +27,9 @@ TlsOptions write_certificate(const std::string& path_prefix, const std::string& 
   const CertificateAndKey generated = generate_certificate({host}).value();
   std::ofstream(path_prefix + ".crt") << generated.certificate_pem;
   std::ofstream(path_prefix + ".key") << generated.private_key_pem;
-  return {path_prefix + ".crt", path_prefix + ".key", path_prefix + ".crt"};
+  return {.certificate_file = path_prefix + ".crt",
+          .private_key_file = path_prefix + ".key",
+          .trusted_certificate_file = path_prefix + ".crt"};
 }
 
 /// A client and a server on one event loop, over loopback.

@@ -19,7 +19,11 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<bool, std::strin
     const std::string path = directory.get_path() + "/tls.pem";
     const CertificateAndKey generated = generate_certificate({"127.0.0.1"}).value();
     std::ofstream(path) << generated.certificate_pem << generated.private_key_pem;
-    context = TlsContext::create({path, path, path}, 1).value();
+    context =
+        TlsContext::create(
+            {.certificate_file = path, .private_key_file = path, .trusted_certificate_file = path},
+            1)
+            .value();
     session =
         is_server ? context->make_server_session() : context->make_client_session("127.0.0.1");
 
