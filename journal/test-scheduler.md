@@ -51,5 +51,5 @@ No scheduler would have fixed the three tests that failed:
 | `code_panel.test.js` | Software rendering delayed the page's commands, and `drive_to_point` circled its target from 24 ticks of delay on | Test pages draw 4 frames per second, and the example lowers its gain with the delay |
 | `test_memory_crashes.py` | [A leader change forgot the count](bugs/simulators/bug-leader-change-forgets-interruptions.md) | The count is logged |
 
-The Python tests of a live view failed when the cluster itself stalled. They now excuse up to 1 s in which an idle student was stale too.
+The Python tests of a live view failed when the cluster itself stalled. They now excuse up to 1.5 s around the times at which an idle student was stale too.
 A first version excused any such time, and the memory test gained a restart; a second reader rejected both.

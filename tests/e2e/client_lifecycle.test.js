@@ -65,7 +65,7 @@ async function expectSpawnedBody(t, links, run) {
 
 /**
  * `source` prints the Unix times at which its view was not live. That is the right status only if
- * the cluster stalled, so an idle student must have had it too, and for at most 1 s in all.
+ * the cluster stalled, so an idle student must have had it too, and at most 1.5 s are excused in all.
  */
 async function expectLiveView(t, source) {
   const { student } = await cluster.createArena({ kind: "empty" });
@@ -81,12 +81,18 @@ async function expectLiveView(t, source) {
       stalls.push({ startTime: time, endTime: Infinity });
     }
   });
+  const MARGIN_S = 0.25;
   const isNearStall = (time) =>
-    stalls.some(({ startTime, endTime }) => time > startTime - 0.5 && time < endTime + 0.5);
+    stalls.some(
+      ({ startTime, endTime }) => time > startTime - MARGIN_S && time < endTime + MARGIN_S,
+    );
   const staleTimes = await runProgram("Python", source, student);
-  const stallDuration = stalls.reduce((sum, stall) => sum + stall.endTime - stall.startTime, 0);
+  const excusedDuration = stalls.reduce(
+    (sum, stall) => sum + stall.endTime - stall.startTime + 2 * MARGIN_S,
+    0,
+  );
   assert.deepEqual(
-    staleTimes.filter((time) => stallDuration > 1 || !isNearStall(time)),
+    staleTimes.filter((time) => excusedDuration > 1.5 || !isNearStall(time)),
     [],
   );
 }

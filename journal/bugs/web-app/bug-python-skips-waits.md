@@ -8,7 +8,7 @@ that no caller awaits raises with its line. [beginners-api.md](../../beginners-a
 that MicroPython iterated dictionaries, and sorted equal items, in another order than Python.
 
 An independent test of that fix found two regressions. The ordered dictionaries were unequal to plain ones inside a list or a search, so comparisons now drop the
-order at every depth. A subclass with `__eq__` would be simpler, but was not tried, because MicroPython's built-in functions often accept only the exact type. And `StopIteration`
+order, to a depth of six: a second test showed that unbounded copies overflow the stack on a cycle. A subclass with `__eq__` would be simpler, but was not tried, because MicroPython's built-in functions often accept only the exact type. And `StopIteration`
 became a RuntimeError when it left a function with a loop, so a program that names it now gets a stand-in that its `except` clauses also match.
 
 The costs: each iteration of a loop makes one further call, and a dictionary whose order matters is searched key by key.

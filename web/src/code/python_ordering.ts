@@ -5,7 +5,7 @@ import { listChildren, type PythonSource } from "./python_syntax";
 
 export const ORDERING_IMPORTS = `from _ordering import sorted, OrderedDict as _OrderedDict, drop_order as _drop_order
 from _ordering import get_sort_method as _get_sort_method, make_dict as _make_dict
-from _ordering import get_search_method as _get_search_method, make_search_key as _make_search_key
+from _ordering import get_search_method as _get_search_method, make_searchable as _make_searchable
 from _ordering import get_type as _get_type, make_dict_from_keys as _make_dict_from_keys`;
 
 /** A chain of comparisons is a BinaryExpression too, which must stay whole. */
@@ -56,9 +56,11 @@ function hideOrder(source: PythonSource): void {
   const typeNames = source.nodes.filter(
     (node) => node.name === "VariableName" && source.getText(node) === "type",
   );
-  const definesType = typeNames.some(({ parent }) => parent?.name === "FunctionDefinition");
-  if (!definesType && !source.nodes.some((node) => source.getName(node) === "OrderedDict")) {
-    typeNames.filter(isCallee).forEach((node) => source.replaceText(node, "_get_type"));
+  if (
+    typeNames.every(isCallee) &&
+    !source.nodes.some((node) => source.getName(node) === "OrderedDict")
+  ) {
+    typeNames.forEach((node) => source.replaceText(node, "_get_type"));
   }
   for (const node of source.nodes) {
     const name = source.getName(node) ?? "";
@@ -72,11 +74,13 @@ function hideOrder(source: PythonSource): void {
         operands
           .filter((operand) => OPERAND_PATTERN.test(operand.name))
           .forEach((operand) => source.surroundNode(operand, prefix, ")"));
-      const hasLiteral = [left, right].some((operand) => /^(Number|String)$/.test(operand.name));
+      const hasLiteral = [left, right].some((operand) =>
+        /^(Number|String|None|Boolean)$/.test(operand.name),
+      );
       if (/^[=!]=$/.test(operator) && !hasLiteral) {
         convertOperands("_drop_order(", left, right);
-      } else if (/^(not )?in$/.test(operator)) {
-        convertOperands("_make_search_key(", left);
+      } else if (/^(not )?in$/.test(operator) && node.nextSibling?.name !== "CompareOp") {
+        convertOperands("_make_searchable(", right);
       } else if (operator === "%" && left.name === "String" && /%\(/.test(source.getText(left))) {
         convertOperands("_drop_order(", right);
       }

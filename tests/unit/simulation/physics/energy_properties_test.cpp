@@ -347,7 +347,7 @@ TEST(EnergyProperty, UpgradedTowerDoesNotRiseUnderANewBody) {
 }
 
 TEST(Approximation, UpgradedTowerYieldsUnderAHeavyBody) {
-  expect_approximation(measure_upgraded_tower_displacement(1, 10, 1, 200), 0.04);
+  expect_known_error(measure_upgraded_tower_displacement(1, 10, 1, 200), 0.04, 0.005);
 }
 
 TEST(EnergyProperty, UpgradedWallMatchesItsCheckpointsWhileItIsDismantled) {

@@ -6,6 +6,9 @@ from collections import OrderedDict
 if False:  # MicroPython ignores annotations, and has no module `typing`.
     from typing import Callable, Iterable
 
+# Of the nested containers whose order a comparison ignores. They may form a cycle.
+_DEPTH_MAX = 6
+
 
 def make_dict(entries: "list[tuple]") -> OrderedDict:
     """`{}` and a trailing comma give an empty entry."""
@@ -16,22 +19,22 @@ def make_dict_from_keys(keys: "Iterable", value: object = None) -> OrderedDict:
     return OrderedDict([(key, value) for key in keys])
 
 
-def has_dict(value: object) -> bool:
+def has_dict(value: object, depth: int = _DEPTH_MAX) -> bool:
     kind = type(value)
-    if kind is list or kind is tuple:
+    if depth > 0 and (kind is list or kind is tuple):
         for item in value:
-            if has_dict(item):
+            if has_dict(item, depth - 1):
                 return True
     return kind is dict or kind is OrderedDict
 
 
-def drop_order(value: object) -> object:
+def drop_order(value: object, depth: int = _DEPTH_MAX) -> object:
     """An OrderedDict equals only another one, and only in the same order."""
-    if not has_dict(value):
+    if depth == 0 or not has_dict(value, depth):
         return value
     if isinstance(value, dict):
-        return {key: drop_order(item) for key, item in value.items()}
-    return type(value)([drop_order(item) for item in value])
+        return {key: drop_order(item, depth - 1) for key, item in value.items()}
+    return type(value)([drop_order(item, depth - 1) for item in value])
 
 
 class _SearchKey:
@@ -42,16 +45,28 @@ class _SearchKey:
         return self.value == drop_order(other)
 
 
-def make_search_key(value: object) -> object:
-    """Returns what a search in a sequence compares with the items in place of `value`."""
+def _make_search_key(value: object) -> object:
     return _SearchKey(value) if has_dict(value) else value
+
+
+class _Sequence:
+    def __init__(self, items: "list | tuple") -> None:
+        self.items = items
+
+    def __contains__(self, value: object) -> bool:
+        return _make_search_key(value) in self.items
+
+
+def make_searchable(container: object) -> object:
+    """Returns what takes the place of the right operand of `in`."""
+    return _Sequence(container) if type(container) in (list, tuple) else container
 
 
 def get_search_method(target: object, name: str) -> "Callable":
     method = getattr(target, name)
     if type(target) not in (list, tuple):
         return method
-    return lambda value, *bounds: method(make_search_key(value), *bounds)
+    return lambda value, *bounds: method(_make_search_key(value), *bounds)
 
 
 def get_type(*values: object) -> type:
