@@ -89,8 +89,10 @@ void ArenaRequester::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVi
   const auto code = static_cast<ErrorCode>(response.error_code());
   Pending& pending = entry->second;
   const bool is_in_doubt = pending.sent_count > 1 && changes_state(pending.request);
+  // These refusals concern one copy, and do not tell whether an earlier one has taken effect.
+  const bool is_copy_refused = code == ErrorCode::kOverloaded || code == ErrorCode::kRateLimited;
   if (code == ErrorCode::kUnavailable || code == ErrorCode::kNoQuorum ||
-      (code == ErrorCode::kOverloaded && is_in_doubt)) {
+      (is_copy_refused && is_in_doubt)) {
     record_coverage("gateway.request_retried");
     pending.node_id.reset();
     pending.refusal_message = response.error_message();

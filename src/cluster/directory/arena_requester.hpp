@@ -22,8 +22,9 @@ class ArenaRequester final : private PeerHandler, private ClusterObserver, priva
 
   /// Calls `callback` once, with the leader's response or error. After kTimeout the error is
   /// kNoQuorum if the request has certainly changed nothing, and otherwise kTimeout.
-  /// kOverloaded also means that it has changed nothing. A non-empty `on_store_failure` runs each
-  /// time that the request is repeated because the object store has failed.
+  /// kOverloaded and kRateLimited also mean that it has changed nothing. A non-empty
+  /// `on_store_failure` runs each time that the request is repeated because the object store has
+  /// failed.
   void send_request(PartitionId partition_id, pb::ArenaRequest request, Callback callback,
                     Task on_store_failure = {});
   /// As send_request(), to the home partition of `owner`. After a refusal it tries the owner's

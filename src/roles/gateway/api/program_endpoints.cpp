@@ -72,8 +72,8 @@ Bytes count_played_rounds(const world::World& world) {
 
 /// True if `change` may succeed once the inputs of old rounds have expired.
 bool is_blocked_by_inputs(const pb::ProgramChange& change, ErrorCode code) {
-  return change.has_round_input() ? code == ErrorCode::kLimitExceeded
-                                  : change.has_deleted_program_id() && code == ErrorCode::kConflict;
+  return code ==
+         (change.has_deleted_program_id() ? ErrorCode::kConflict : ErrorCode::kLimitExceeded);
 }
 
 Result<uint32_t> get_program_id(const ApiCall& call) {
@@ -199,34 +199,64 @@ void ProgramEndpoints::submit_change(const CallPointer& call, pb::ProgramChange 
   change.set_subject(call->claims.subject);
   change.set_is_teacher(call->claims.role >= Role::kTeacher);
   pb::AccessChange access_change;
-  *access_change.mutable_program_change() = change;
-  requester_.send_request(
-      get_partition_id(call->arena_id),
-      make_access_request(environment_, *call, std::move(access_change)),
-      [this, call, change = std::move(change)](const Result<pb::ArenaResponse>& response) {
-        if (!response && change.played_round_count() == 0 &&
-            is_blocked_by_inputs(change, response.error().code)) {
-          resubmit_with_round_count(call, change, response.error());
-          return;
-        }
-        call->respond(response.map([](const pb::ArenaResponse& changed) {
-          const nlohmann::json programs = describe_programs(changed.access().programs());
-          return programs.empty() ? HttpResponse{.status = 204}
-                                  : make_program_response(programs[0]);
-        }));
-      });
+  *access_change.mutable_program_change() = std::move(change);
+  send_change(call, make_access_request(environment_, *call, std::move(access_change)));
 }
 
-void ProgramEndpoints::resubmit_with_round_count(const CallPointer& call, pb::ProgramChange change,
+void ProgramEndpoints::send_change(const CallPointer& call, pb::ArenaRequest request) {
+  auto on_response = [this, call, request](const Result<pb::ArenaResponse>& response) {
+    const pb::ProgramChange& change = request.change_access().change().program_change();
+    if (!response && change.played_round_count() == 0 &&
+        is_blocked_by_inputs(change, response.error().code)) {
+      resubmit_with_round_count(call, request, response.error());
+      return;
+    }
+    call->respond(response.map([](const pb::ArenaResponse& changed) {
+      const nlohmann::json programs = describe_programs(changed.access().programs());
+      return programs.empty() ? HttpResponse{.status = 204} : make_program_response(programs[0]);
+    }));
+  };
+  requester_.send_request(get_partition_id(call->arena_id), std::move(request),
+                          std::move(on_response));
+}
+
+void ProgramEndpoints::resubmit_with_round_count(const CallPointer& call, pb::ArenaRequest request,
                                                  const Error& refusal) {
-  replays_.read_world(
-      call->claims, make_replay_request(*call, {call->arena.verified_tick()}), count_played_rounds,
-      [this, call, change = std::move(change), refusal](const Result<Bytes>& count) mutable {
-        change.set_played_round_count(std::stoul(count.value_or("0")));
-        change.played_round_count() > kRetainedRoundCount
-            ? submit_change(call, std::move(change))
-            : call->respond(tl::unexpected(count ? refusal : count.error()));
-      });
+  load_round_count(call->arena, [this, call, request = std::move(request),
+                                 refusal](const Result<uint32_t>& count) mutable {
+    pb::ProgramChange& change =
+        *request.mutable_change_access()->mutable_change()->mutable_program_change();
+    if (count.value_or(0) > kRetainedRoundCount) {
+      change.set_played_round_count(*count);
+      send_change(call, std::move(request));
+    } else {
+      // The refusal of a save names a limit that its caller can act on without any expiry.
+      call->respond(tl::unexpected(count || change.has_saved_program() ? refusal : count.error()));
+    }
+  });
+}
+
+void ProgramEndpoints::load_round_count(const pb::ArenaDescription& arena,
+                                        ResultCallback<uint32_t> callback) {
+  const ArenaId arena_id{arena.arena_id()};
+  auto& callbacks = round_count_callbacks_[arena_id];
+  callbacks.push_back(std::move(callback));
+  if (callbacks.size() > 1) {
+    return;
+  }
+  // The replay counts against the share of the owner's students, but against no student or link.
+  const TokenClaims students{
+      .role = Role::kStudent, .arena_id = arena_id, .grantor = arena.owner()};
+  replays_.read_world(students, {.source = {arena_id}, .tick = {arena.verified_tick()}},
+                      count_played_rounds, [this, arena_id](const Result<Bytes>& text) {
+                        const Result<uint32_t> count = text.map([](const Bytes& digits) {
+                          return static_cast<uint32_t>(std::stoul(digits));
+                        });
+                        const auto waiting = round_count_callbacks_.extract(arena_id);
+                        for (const ResultCallback<uint32_t>& waiter : waiting.mapped()) {
+                          waiter(count);
+                        }
+                      });
 }
 
 }  // namespace tickarena

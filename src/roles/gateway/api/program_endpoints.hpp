@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "cluster/directory/arena_requester.hpp"
 #include "roles/gateway/api/api_call.hpp"
 #include "simulation/match/report.hpp"
@@ -32,14 +34,19 @@ class ProgramEndpoints {
  private:
   void query_programs(const CallPointer& call, pb::ProgramQuery query, StoreCallback on_loaded);
   void submit_change(const CallPointer& call, pb::ProgramChange change);
+  void send_change(const CallPointer& call, pb::ArenaRequest request);
   /// Only a world knows which rounds have run, and so which inputs may expire. Responds with
   /// `refusal` if there are none.
-  void resubmit_with_round_count(const CallPointer& call, pb::ProgramChange change,
+  void resubmit_with_round_count(const CallPointer& call, pb::ArenaRequest request,
                                  const Error& refusal);
+  /// A whole class reaches a limit in the same round, so concurrent calls share one replay.
+  void load_round_count(const pb::ArenaDescription& arena, ResultCallback<uint32_t> callback);
 
   Environment& environment_;
   ArenaRequester& requester_;
   ReplayJobs& replays_;
+  /// Each holds an HTTP request, which bounds their number.
+  std::map<ArenaId, std::vector<ResultCallback<uint32_t>>> round_count_callbacks_;
   UsageLimiter listing_limiter_{
       {.resource_name = "listings of a class's programs", .capacity = 128, .teacher_max = 16}};
 };

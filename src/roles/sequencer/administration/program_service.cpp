@@ -11,6 +11,8 @@ constexpr double kChangesPerSecond = 2;
 constexpr double kChangeBurstCount = 60;
 /// At this size the map is emptied, which gives each subject a new burst.
 constexpr size_t kBucketCountMax = 65'536;
+/// At this size the set is emptied, which charges each pending change once more.
+constexpr size_t kAdmittedKeyCountMax = 16'384;
 /// Parsing this much takes at most about 50 us.
 constexpr size_t kInlineBytesMax = 8 << 10;
 
@@ -30,12 +32,23 @@ Result<void> ProgramService::admit_change(const pb::ChangeAccessRequest& request
     buckets_.clear();
   }
   const uint64_t key = hash_bytes(request.change().program_change().subject(), request.arena_id());
+  const std::string& idempotency_key = request.change().idempotency_key();
+  const uint64_t change_key = hash_bytes(idempotency_key, key);
+  if (admitted_keys_.contains(change_key)) {
+    return {};
+  }
   TokenBucket& bucket =
       buckets_.try_emplace(key, kChangesPerSecond, kChangeBurstCount).first->second;
   if (!bucket.try_consume(context_.node.environment.get_time())) {
     return make_error(ErrorCode::kRateLimited,
                       "a participant can change programs at most {} times per second",
                       kChangesPerSecond);
+  }
+  if (admitted_keys_.size() == kAdmittedKeyCountMax) {
+    admitted_keys_.clear();
+  }
+  if (!idempotency_key.empty()) {
+    admitted_keys_.insert(change_key);
   }
   return {};
 }

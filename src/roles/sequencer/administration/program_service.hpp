@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <unordered_set>
 
 #include "base/token_bucket.hpp"
 #include "roles/sequencer/administration/arena_responder.hpp"
@@ -14,7 +15,8 @@ class ProgramService {
  public:
   explicit ProgramService(LeaderContext& context) : context_(context) {}
 
-  /// Fails with kRateLimited beyond the participant's rate, through whichever gateways.
+  /// Fails with kRateLimited beyond the participant's rate, through whichever gateways. Copies with
+  /// one idempotency_key count once.
   [[nodiscard]] Result<void> admit_change(const pb::ChangeAccessRequest& request);
   /// Follows the confirmation of the leadership.
   void answer_query(const pb::ProgramQuery& query, const ArenaResponder& responder);
@@ -28,6 +30,8 @@ class ProgramService {
   LeaderContext& context_;
   /// By the hash of the arena and the subject.
   std::map<uint64_t, TokenBucket> buckets_;
+  /// The hashes of the idempotency keys of recently admitted changes.
+  std::unordered_set<uint64_t> admitted_keys_;
   /// Each copies a whole store, so only the first is in progress. The gateways' shares bound their
   /// number.
   std::deque<std::pair<pb::ProgramQuery, ArenaResponder>> listings_;

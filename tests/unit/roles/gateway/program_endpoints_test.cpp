@@ -20,10 +20,12 @@ class ProgramRequests : public GatewayFixture {
       if (request.has_change_access()) {
         const pb::ProgramChange& change = request.change_access().change().program_change();
         round_counts.push_back(change.played_round_count());
+        idempotency_keys.insert(request.change_access().change().idempotency_key());
         const ErrorCode code =
-            change.has_round_input() ? ErrorCode::kLimitExceeded : ErrorCode::kConflict;
+            change.has_deleted_program_id() ? ErrorCode::kConflict : ErrorCode::kLimitExceeded;
         response.set_error_code(change.played_round_count() == 0 ? static_cast<uint32_t>(code) : 0);
       } else if (request.has_export_history()) {
+        ++page_count;
         pb::HistoryPage page;
         page.set_first_tick(world.get_tick().next().value);
         world.save(*page.mutable_checkpoint());
@@ -55,12 +57,32 @@ class ProgramRequests : public GatewayFixture {
     }
   }
 
+  /// Refuses the copies of changes with `codes` in turn, and repeats the last. 0 accepts a copy.
+  void script_changes(std::vector<ErrorCode> codes) {
+    sequencer.answer_request = [serve = sequencer.answer_request, codes = std::move(codes),
+                                index = size_t{0}](const pb::ArenaRequest& request) mutable {
+      pb::ArenaResponse response = serve(request);
+      if (request.has_change_access()) {
+        response.set_error_code(static_cast<uint32_t>(codes[std::min(index++, codes.size() - 1)]));
+      }
+      return response;
+    };
+  }
+
+  unsigned send_save() {
+    return call_api(student_token, "POST", "/v1/arenas/10001/programs/1",
+                    R"({"source": "x", "base_version": 1})")
+        .status;
+  }
+
   world::World world =
       world::World::create(
           scene::compile_scene(R"({"kind": "maze_race", "match": {"countdown_s": 0}})").value())
           .value();
   pb::ParticipantPrograms listing;
   std::vector<uint32_t> round_counts;
+  std::set<std::string> idempotency_keys;
+  int page_count = 0;
   const std::string student_token = sign_token(Role::kStudent, kArena, "zoe");
   const std::string teacher_token = sign_token(Role::kTeacher, std::nullopt, "ada");
 };
@@ -82,6 +104,50 @@ TEST_F(ProgramRequests, OnlyTheWorldsRoundLetsInputsExpire) {
   play_rounds(1);
   EXPECT_THAT(send_changes(), ElementsAre(204, 204));
   EXPECT_THAT(round_counts, ElementsAre(0, 0, 0, 33, 0, 33));
+}
+
+TEST_F(ProgramRequests, RefusedSaveLetsInputsExpire) {
+  play_rounds(33);
+  EXPECT_EQ(send_save(), 204);
+  EXPECT_THAT(round_counts, ElementsAre(0, 33));
+  // The leader charges each key once.
+  EXPECT_EQ(idempotency_keys.size(), 1);
+}
+
+TEST_F(ProgramRequests, ReportsOfAClassShareOneReplay) {
+  play_rounds(33);
+  gateway_machine.set_background_task_delay(1s);
+  std::map<unsigned, int> counts;
+  for (int index = 0; index < 300; ++index) {
+    const std::string token =
+        authority
+            .sign_token({.role = Role::kStudent,
+                         .arena_id = kArena,
+                         .subject = std::to_string(index),
+                         .expires_at = client_environment.get_wall_time() + 1h,
+                         .grantor = "ada",
+                         .link_id = 1})
+            .value();
+    http_client.send_request(
+        "http://gateway",
+        {"POST",
+         "/v1/arenas/10001/inputs",
+         {{"Authorization", "Bearer " + token}},
+         R"({"round": 33, "uses_keys": true})"},
+        20s, [&](const Result<HttpResponse>& response) { ++counts[response.value().status]; });
+  }
+  simulation.run_for(10s);
+  EXPECT_THAT(counts, ElementsAre(std::pair(204, 300)));
+  EXPECT_EQ(page_count, 1);
+}
+
+// A leader answers kUnavailable if it resigns with the change in its log.
+TEST_F(ProgramRequests, RateLimitRefusesOnlyASaveThatIsNotInDoubt) {
+  script_changes({ErrorCode::kRateLimited, ErrorCode::kUnavailable, ErrorCode::kRateLimited,
+                  ErrorCode{}, ErrorCode::kUnavailable, ErrorCode::kRateLimited});
+  EXPECT_EQ(send_save(), 429);
+  EXPECT_EQ(send_save(), 204);
+  EXPECT_EQ(send_save(), 504);
 }
 
 TEST_F(ProgramRequests, ResultsNameEachRun) {

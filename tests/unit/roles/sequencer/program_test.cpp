@@ -59,6 +59,26 @@ TEST_F(Programs, RateOfChangesHoldsAcrossGateways) {
   EXPECT_EQ(counts[static_cast<uint32_t>(ErrorCode::kRateLimited)], 40);
 }
 
+TEST_F(Programs, CopiesOfAChangeAreChargedOnce) {
+  start_cluster();
+  open_session({});
+  const NodeId leader_id = wait_for_leader();
+  std::vector<uint64_t> request_ids;
+  for (int index = 0; index < 3 * 61; ++index) {
+    pb::ArenaRequest request = make_change("ada");
+    request.mutable_change_access()->mutable_change()->set_idempotency_key(
+        std::to_string(index / 3));
+    request_ids.push_back(get_gateway().send_request(leader_id, request));
+  }
+  simulation.run_for(1s);
+  std::map<uint32_t, int> counts;
+  for (const uint64_t request_id : request_ids) {
+    ++counts[get_gateway().responses.at(request_id).error_code()];
+  }
+  EXPECT_EQ(counts[0], 3 * 60);
+  EXPECT_EQ(counts[static_cast<uint32_t>(ErrorCode::kRateLimited)], 3);
+}
+
 TEST_F(Programs, ListingsOfAClassRunOneAtATimeInTheBackground) {
   start_cluster();
   add_programs(3);
