@@ -1,6 +1,7 @@
 #include "history/records/program_records.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/hash.hpp"
 #include "base/random.hpp"
@@ -104,6 +105,27 @@ class ProgramRecords : public testing::Test {
       ASSERT_TRUE(
           apply_change(static_cast<int>(id), make_save(round == 1 ? 0 : id, round - 1, frame)));
       ASSERT_TRUE(apply_change(static_cast<int>(id), make_run(round, id, round)));
+    }
+  }
+
+  /// Reports runs for future rounds until a limit refuses one. A teacher then deletes the programs.
+  void fill_with_inputs(int participant_id) {
+    std::vector<uint32_t> program_ids;
+    for (int index = 0; index < kProgramCountMax; ++index) {
+      const std::string name(64, static_cast<char>('a' + index));
+      if (apply_change(participant_id, make_save(0, 0, "x", name))) {
+        program_ids.push_back(arena_.programs().last_program_id());
+      }
+    }
+    for (const uint32_t program_id : program_ids) {
+      for (uint32_t round = 1000; round < 1000 + kRoundInputCountMax; ++round) {
+        if (!apply_change(participant_id, make_run(round, program_id, 1))) {
+          break;
+        }
+      }
+    }
+    for (const uint32_t program_id : program_ids) {
+      ASSERT_TRUE(apply_change(participant_id, make_deletion(program_id, /*is_teacher=*/true)));
     }
   }
 
@@ -265,6 +287,30 @@ TEST_F(ProgramRecords, InputsExpireOnceLaterRoundsHaveRun) {
   EXPECT_EQ(apply_change(1, deletion).error().code, ErrorCode::kConflict);
   deletion.set_played_round_count(97);
   EXPECT_TRUE(apply_change(1, deletion));
+}
+
+// Known issue: nobody can delete the inputs of future rounds.
+TEST_F(ProgramRecords, InputsOfFutureRoundsLeaveTheirParticipantSpace) {
+  fill_with_inputs(1);
+  const bool is_saved = apply_change(1, make_save(0, 0, std::string(16'000, 'x'))).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+}
+
+// Known issue: one holder of a link can have all these identities.
+TEST_F(ProgramRecords, TeacherCanFreeAnArenaThatInputsHaveFilled) {
+  fill_with_inputs(1);
+  pb::ProgramStore& store = *arena_.mutable_programs();
+  pb::ParticipantPrograms owner = parse_participant_programs(store.participants(0));
+  // Copies stand for the reports of all further identities but the last two.
+  const int copied_count = static_cast<int>(kArenaProgramBytesMax / owner.ByteSizeLong()) - 1;
+  for (int id = 2; id <= copied_count; ++id) {
+    owner.set_participant_id(id);
+    store.add_participants(owner.SerializeAsString());
+  }
+  fill_with_inputs(copied_count + 1);
+  fill_with_inputs(copied_count + 2);
+  const bool is_saved = apply_change(300, make_save(0, 0, std::string(16'000, 'x'))).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
 }
 
 TEST_F(ProgramRecords, FullArenaDropsVersionsThatRanLast) {
