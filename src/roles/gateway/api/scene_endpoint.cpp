@@ -9,6 +9,15 @@ namespace {
 /// A slow client holds a copy of one part.
 constexpr size_t kPartBytes = 32 << 10;
 
+/// An upgraded world keeps the scene of its first engine version, but a simulation of the result
+/// must run the world's present one.
+Result<Bytes> encode_current_scene(const world::World& world) {
+  return find_current_scene(world).and_then(world::decode_scene).map([&](world::Scene scene) {
+    scene.engine_version = world.get_engine().get_version();
+    return world::encode_scene(scene);
+  });
+}
+
 }  // namespace
 
 Result<ByteView> find_current_scene(const world::World& world) {
@@ -42,10 +51,8 @@ void SceneEndpoint::load_scene(const Key& key, const pb::ArenaDescription& arena
       finish(tl::unexpected(tick.error()));
       return;
     }
-    const auto copy_scene = [](const world::World& world) {
-      return find_current_scene(world).map([](ByteView bytes) { return Bytes(bytes); });
-    };
-    replays_.read_world(owner, {.source = {key.first}, .tick = *tick}, copy_scene, finish);
+    replays_.read_world(owner, {.source = {key.first}, .tick = *tick}, encode_current_scene,
+                        finish);
   };
   // Only a change of the engine version changes the answer.
   const Tick upgrade_tick{

@@ -86,6 +86,20 @@ TEST_F(ReplayEndpoints, SceneOfAFrozenEngineIsRefusedUntilTheArenaIsUpgraded) {
   }
 }
 
+TEST_F(ReplayEndpoints, SceneOfAnUpgradedArenaHasItsPresentEngineVersion) {
+  const Bytes expected_scene = scene;
+  world::Scene stored_scene = world::decode_scene(scene).value();
+  set_tick_count(3);
+  description.set_engine_version(physics::kEngineVersion);
+  description.add_engine_upgrades()->set_tick(2);
+  while (--stored_scene.engine_version > 0) {
+    scene = world::encode_scene(stored_scene);
+    const ApiResponse response = call_api(teacher_token, "GET", "/v1/arenas/10001/scene");
+    EXPECT_TRUE(response.raw.body == expected_scene) << stored_scene.engine_version;
+  }
+  EXPECT_EQ(page_count, 2 * (physics::kEngineVersion - 1));
+}
+
 TEST_F(ReplayEndpoints, WholeClassGetsTheSceneWithoutAReplay) {
   gateway_machine.set_background_task_delay(500ms);
   std::vector<StreamId> stream_ids;
