@@ -7,3 +7,6 @@ An event is now removed only after its future is resolved, one without a future 
 That costs one more native call per command.
 
 Tests: `test_interrupt_at_any_point_loses_no_outcome`, which interrupts at each call and return in turn, and `test_command_cannot_be_cancelled`.
+
+The first fix had a bug, which an independent test found: a done callback that waits removes the event itself, so the outer dispatch removed the next outcome,
+and that command's `result()` never returned. An event is now removed only if it is still the first. Test: `test_done_callback_that_waits_loses_no_outcome`.

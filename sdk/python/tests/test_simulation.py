@@ -135,6 +135,18 @@ class SimulationTest(unittest.TestCase):
             (error.code, error.message, str(error)), ("conflict", "cause", "conflict: cause")
         )
 
+    def test_done_callback_that_waits_loses_no_outcome(self):
+        simulation = Simulation(EMPTY_SCENE)
+
+        def stop_rover(_future):
+            simulation.wait_for_steps(5)
+            simulation.drive(0, 0)
+
+        move = simulation.move_rover(distance=3)
+        simulation.spawn_body("circle", 5, 5, radius=0.2).add_done_callback(stop_rover)
+        simulation.step(20)
+        self.assertTrue(move.done())
+
     def test_interrupt_at_any_point_loses_no_outcome(self):
         simulation = Simulation(EMPTY_SCENE)
         for event_index in itertools.count():

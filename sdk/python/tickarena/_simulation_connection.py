@@ -136,7 +136,9 @@ class SimulationConnection:
             header, _, payload = event.partition(b"\n")
             fields = json.loads(header.decode())
             self._resolve_command(fields["id"], parse_outcome(fields, payload))
-            self._core.call("take_event")
+            # A done callback that waits has already removed the event.
+            if self._core.call_for_bytes("peek_event") == event:
+                self._core.call("take_event")
 
     def _resolve_command(self, command_id: int, outcome: CommandOutcome) -> None:
         # A KeyboardInterrupt may have ended submit_command(), or an earlier call of this method.
