@@ -180,6 +180,21 @@ test("a drawn ring ends its round with one rover left", async (t) => {
   await waitUntil(async () => !(await readScene(page)).match.remaining_players);
 });
 
+test("a ring around a race lets the last rover finish, whichever is drawn first", async (t) => {
+  const rules = ["Ring: leaving it eliminates", "Finish: the first rover wins"];
+  for (const order of [rules, rules.toReversed()]) {
+    const [page] = await openEditor(t);
+    for (const [index, rule] of order.entries()) {
+      await clickButton(page, "Zone");
+      await dragWorld(page, { x: index * 3, y: -4 }, { x: index * 3 + 2, y: 4 });
+      await waitUntil(async () => (await readScene(page)).match?.zones.length === index + 1);
+      await page.getByLabel("Rule").selectOption(rule);
+      await waitUntil(async () => (await readScene(page)).match.rules.length === index + 1);
+    }
+    assert.equal((await readScene(page)).match.remaining_players ?? 0, 0);
+  }
+});
+
 test("a ball that is added to Football scores, and a start belongs to the nearest team", async (t) => {
   const [page, downloadScene] = await openEditor(t, "Football");
   await clickButton(page, "Ball");

@@ -153,14 +153,15 @@ export function removeItem(scene: SceneDocument, reference: ItemReference): void
   }
 }
 
-/** A round ends with its last player while some rule eliminates players. */
+/** A round ends with its last player while some rule eliminates players, unless it is a race. */
 export function replaceZoneRules(match: Match, zoneName: string, rules: Rule[]): void {
-  const hasElimination = () =>
-    match.rules.some(({ actions }) => actions.some(({ type }) => type === "eliminate"));
-  const hadElimination = hasElimination();
+  const hasAction = (actionType: string) =>
+    match.rules.some(({ actions }) => actions.some(({ type }) => type === actionType));
+  const getRemainingPlayerCount = () => Number(hasAction("eliminate") && !hasAction("finish"));
+  const previousCount = getRemainingPlayerCount();
   match.rules = [...match.rules.filter(({ zone }) => zone !== zoneName), ...rules];
-  if (hasElimination() !== hadElimination) {
-    match.remaining_players = Number(hasElimination());
+  if (getRemainingPlayerCount() !== previousCount) {
+    match.remaining_players = getRemainingPlayerCount();
   }
 }
 
