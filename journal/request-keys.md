@@ -23,7 +23,11 @@ that prefix, so old entries apply as they did.
 |---|---|
 | The SDK retries within the call | Not built: against an old gateway, the retry itself would count twice |
 | One key per set of arguments, as saves had | Two concurrent presses of +1 would count once |
-| A call takes over the key of one failed call with the same arguments | Chosen for creations, forks, saves and corrections |
+| A call takes over the key of one failed call with the same arguments | Built, and removed: it [dropped a later correction](bugs/clients/bug-remembered-key-drops-correction.md) |
+| The same, but the key expires or is bound to the round | Not built: a second +1 within that time would still be dropped |
+| Each call has its own key, which its error carries and a repetition passes | Chosen for creations, forks and corrections |
+
+Saves keep one key per set of arguments until they succeed, as in 0.4.0. Names are unique within an arena, so such a call cannot mean a second experiment.
 
 `setTeam` and `createLink` get a new key in each call. With an old key, "team A, team B, team A" would end in team B, and a link could return after its revocation.
 

@@ -20,6 +20,8 @@ const FAULTS = {
   badGateway: async (forward, response) => (await forward()) && response.writeHead(502).end(),
   noServer: (_forward, response) => response.writeHead(503).end(),
   unknownResult: async (forward, response) => response.writeHead(202).end((await forward()).text),
+  portal: (_forward, response) =>
+    response.writeHead(200, { "Content-Type": "text/html" }).end("<p>"),
   /** As Chromium does after the reset of a reused connection. */
   resend: async (forward, response) => (await forward()) && FAULTS.none(forward, response),
   async none(forward, response) {
@@ -49,28 +51,34 @@ async function startProxy(t, faults) {
   return Object.assign(new URL(cluster.links.dashboard), { port: server.address().port }).href;
 }
 
-/** Makes the call once per fault, and returns the error code of each, or "ok". */
+/**
+ * Makes the call `count` times, and returns the error code of each, or "ok". Each call may use
+ * `key`, the idempotency key of the preceding call's error.
+ */
 const RUNNERS = {
   async JavaScript(link, count, call) {
     const [api, codes] = [new Api(parseLink(link)), []];
+    let key;
     while (codes.length < count) {
-      codes.push(
-        await call.JavaScript(api).then(
-          () => "ok",
-          ({ code }) => code,
-        ),
+      const outcome = await call.JavaScript(api, key).then(
+        () => ({ code: "ok" }),
+        (error) => error,
       );
+      codes.push(outcome.code);
+      key = outcome.idempotencyKey;
     }
     return codes;
   },
   async Python(link, count, call) {
     const source = `import sys, tickarena
-api = tickarena.Api(sys.argv[1])
+api, key = tickarena.Api(sys.argv[1]), None
 for _ in range(${count}):
     try:
         api.${call.Python}
+        key = None
         print("ok")
     except tickarena.TickarenaError as error:
+        key = error.idempotency_key
         print(error.code)`;
     return (await runPython(["-c", source, link])).stdout.trim().split("\n");
   },
@@ -80,7 +88,8 @@ for (const [language, runCalls] of Object.entries(RUNNERS)) {
   const callWithFaults = async (t, faults, call) =>
     runCalls(await startProxy(t, faults), faults.length, call);
 
-  test(`${language}: a score correction counts once per success`, async (t) => {
+  /** Makes the calls in a running round, and returns their codes and the score of team Red. */
+  const correctScore = async (t, faults, createCall) => {
     const { id, student, teacher } = await cluster.createArena(SCENE);
     const clients = await Promise.all(
       [student, teacher].map((link) => joinArena(link, { timeoutMs: TIMEOUT_MS })),
@@ -88,14 +97,42 @@ for (const [language, runCalls] of Object.entries(RUNNERS)) {
     t.after(() => clients.forEach((client) => client.close()));
     await clients[1].startRound();
     await waitUntil(() => clients[1].getScoreboard().phase === "running");
-    const faults = ["reset", "badGateway", "noServer", "unknownResult", "none", "resend"];
-    const codes = await callWithFaults(t, faults, {
+    const codes = await callWithFaults(t, faults, createCall(id));
+    await clients[1].endRound();
+    const { score } = clients[1].getScoreboard().teams.find(({ name }) => name === "Red");
+    return { codes, score };
+  };
+
+  test(`${language}: a score correction that is repeated with its key counts once`, async (t) => {
+    const faults = ["reset", "badGateway", "noServer", "unknownResult", "portal", "none", "resend"];
+    const result = await correctScore(t, faults, (id) => ({
+      JavaScript: (api, idempotencyKey) =>
+        api.adjustScore(id, { team: "Red", amount: 1 }, { idempotencyKey }),
+      Python: `adjust_score(${id}, 1, team="Red", idempotency_key=key)`,
+    }));
+    const codes = ["timeout", "timeout", "unavailable", "timeout", "malformed", "ok", "ok"];
+    assert.deepEqual(result, { codes, score: 2 });
+  });
+
+  test(`${language}: a separate score correction counts after an equal one failed`, async (t) => {
+    const result = await correctScore(t, ["reset", "none"], (id) => ({
       JavaScript: (api) => api.adjustScore(id, { team: "Red", amount: 1 }),
       Python: `adjust_score(${id}, 1, team="Red")`,
+    }));
+    assert.deepEqual(result, { codes: ["timeout", "ok"], score: 2 });
+  });
+
+  test(`${language}: a save of a running arena is repeated without a key`, async (t) => {
+    const { id, student } = await cluster.createArena({ kind: "empty" });
+    const client = await joinArena(student, { timeoutMs: TIMEOUT_MS });
+    t.after(() => client.close());
+    await waitUntil(async () => (await cluster.api.getArena(id)).verifiedTick > 0);
+    const codes = await callWithFaults(t, ["reset", "portal", "none"], {
+      JavaScript: (api) => api.saveExperiment(id, "Trial"),
+      Python: `save_experiment(${id}, "Trial")`,
     });
-    assert.deepEqual(codes, ["timeout", "timeout", "unavailable", "timeout", "ok", "ok"]);
-    await clients[1].endRound();
-    assert.equal(clients[1].getScoreboard().teams.find(({ name }) => name === "Red").score, 2);
+    assert.deepEqual(codes, ["timeout", "malformed", "ok"]);
+    assert.equal((await cluster.api.listExperiments(id)).length, 1);
   });
 
   test(`${language}: an arena, a fork and a link are created once per success`, async (t) => {
@@ -104,12 +141,14 @@ for (const [language, runCalls] of Object.entries(RUNNERS)) {
     const faults = ["reset", "none", "resend"];
     for (const call of [
       {
-        JavaScript: (api) => api.createArena(language, { kind: "empty" }),
-        Python: `create_arena("${language}", {"kind": "empty"})`,
+        JavaScript: (api, idempotencyKey) =>
+          api.createArena(language, { kind: "empty" }, { idempotencyKey }),
+        Python: `create_arena("${language}", {"kind": "empty"}, idempotency_key=key)`,
       },
       {
-        JavaScript: (api) => api.forkArena(id, { name: language, tick: 1 }),
-        Python: `fork_arena(${id}, name="${language}", tick=1)`,
+        JavaScript: (api, idempotencyKey) =>
+          api.forkArena(id, { name: language, tick: 1, idempotencyKey }),
+        Python: `fork_arena(${id}, name="${language}", tick=1, idempotency_key=key)`,
       },
     ]) {
       assert.deepEqual(await callWithFaults(t, faults, call), ["timeout", "ok", "ok"]);

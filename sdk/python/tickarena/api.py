@@ -1,6 +1,7 @@
 """Arenas, links, rosters and experiments, over HTTP."""
 
 import dataclasses
+import urllib.parse
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -8,7 +9,7 @@ from functools import partial
 from typing import Any, Literal, TypeVar
 
 from ._http import parse_json, parse_link, request_change, retry_transfer, send_request
-from ._idempotency_keys import IdempotencyKeys, generate_idempotency_key
+from ._idempotency_keys import generate_idempotency_key, send_with_key
 from .match_types import JsonObject
 from .types import TickarenaError
 
@@ -107,18 +108,22 @@ class Api:
     """Blocking calls with the token of `link`. Each may raise TickarenaError.
 
     docs/http-api.md names the role that each call needs. After "timeout", a change may have taken
-    effect. A creation, fork, save or score correction that repeats a failed call of the same Api
-    takes effect only once.
+    effect. To repeat a creation, fork or score correction, pass the error's `idempotency_key`.
     """
 
     def __init__(self, link: str) -> None:
         self._link = parse_link(link)
-        self._keys = IdempotencyKeys()
+        # The idempotency key of each save that has not succeeded, by its arguments.
+        self._save_keys: dict[tuple[int, str], str] = {}
 
-    def create_arena(self, name: str, scene: dict[str, Any] | str) -> ArenaDetails:
+    def create_arena(
+        self, name: str, scene: dict[str, Any] | str, *, idempotency_key: str | None = None
+    ) -> ArenaDetails:
         """`scene` is a scene document, or the text of a scene file."""
         body = {"name": name, "scene": scene}
-        return _read_record(ArenaDetails, self._request_creation("/v1/arenas", body))
+        return _read_record(
+            ArenaDetails, self._request_creation("/v1/arenas", body, idempotency_key)
+        )
 
     def list_arenas(self) -> list[ArenaSummary]:
         arenas = self._list_all_items("/v1/arenas", "arenas")
@@ -198,14 +203,15 @@ class Api:
         path = f"/v1/arenas/{arena_id}/programs/{program_id}?version={version}"
         return self._request_json("GET", path)
 
-    def adjust_score(self, arena_id: int, amount: int, **fields: int | str) -> None:
+    def adjust_score(
+        self, arena_id: int, amount: int, *, idempotency_key: str | None = None, **fields: int | str
+    ) -> None:
         """`fields` has `participant_id` or `team`, and optionally `counter` and `round`."""
         body = {"action": "adjust_score", "amount": amount, **fields}
-        self._keys.send_with_key((arena_id, body), partial(self._request_action, arena_id, body))
+        send_with_key(idempotency_key, partial(self._request_action, arena_id, body))
 
     def set_team(self, arena_id: int, participant_id: int, team: str) -> None:
         body = {"action": "set_team", "participant_id": participant_id, "team": team}
-        # The key of a failed call would make this one do nothing after a later change of team.
         self._request_action(arena_id, body, generate_idempotency_key())
 
     def approve_names(self, arena_id: int, names: dict[int, str]) -> None:
@@ -224,10 +230,17 @@ class Api:
     def save_experiment(
         self, arena_id: int, name: str, first_tick: int | None = None, last_tick: int | None = None
     ) -> Experiment:
-        """The range defaults to all verified ticks."""
+        """The range defaults to all verified ticks.
+
+        A call that repeats a failed one returns the experiment that the failed one may have saved.
+        """
         fields = {"name": name, "first_tick": first_tick, "last_tick": last_tick}
-        path = f"/v1/arenas/{arena_id}/experiments"
-        return _read_record(Experiment, self._request_creation(path, fields))
+        # Names are unique within an arena, so equal arguments cannot mean a second experiment.
+        request = (arena_id, repr(fields))
+        key = self._save_keys.setdefault(request, generate_idempotency_key())
+        saved = self._request_creation(f"/v1/arenas/{arena_id}/experiments", fields, key)
+        self._save_keys.pop(request, None)
+        return _read_record(Experiment, saved)
 
     def list_experiments(self, arena_id: int) -> list[Experiment]:
         response = self._request_json("GET", f"/v1/arenas/{arena_id}/experiments")
@@ -292,20 +305,25 @@ class Api:
         experiment_id: int | None = None,
         tick: int | None = None,
         name: str | None = None,
+        *,
+        idempotency_key: str | None = None,
     ) -> ArenaDetails:
         """Creates an arena from the state after `tick`, by default the source's last one."""
         path = f"{get_source_path(arena_id, experiment_id)}/fork"
         body = {"tick": tick, "name": name}
-        return _read_record(ArenaDetails, self._request_creation(path, body))
+        return _read_record(ArenaDetails, self._request_creation(path, body, idempotency_key))
 
-    def _request_creation(self, path: str, fields: dict[str, Any]) -> dict[str, Any]:
-        return self._keys.send_with_key(
-            (path, fields),
+    def _request_creation(
+        self, path: str, fields: dict[str, Any], idempotency_key: str | None
+    ) -> dict[str, Any]:
+        return send_with_key(
+            idempotency_key,
             lambda key: self._request_json("POST", path, {**fields, "idempotency_key": key}),
         )
 
     def _request_action(self, arena_id: int, body: dict[str, Any], key: str) -> None:
-        self._request_json("POST", f"/v1/arenas/{arena_id}/actions?idempotency_key={key}", body)
+        path = f"/v1/arenas/{arena_id}/actions?idempotency_key={urllib.parse.quote(key)}"
+        self._request_json("POST", path, body)
 
     def _list_all_items(self, path: str, key: str) -> list[Any]:
         """Concatenates the array `key` of all pages of `path`."""

@@ -13,6 +13,9 @@ JointKind = Literal["distance", "spring", "revolute", "prismatic", "weld"]
 class TickarenaError(Exception):
     """`code` is a stable name such as "token_expired"."""
 
+    #: After a creation, fork or score correction: the key that makes another call its repetition.
+    idempotency_key: str | None = None
+
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code

@@ -6,7 +6,7 @@ import {
   retryTransfer,
   sendRequest,
 } from "./http.js";
-import { generateIdempotencyKey, IdempotencyKeys } from "./idempotency_keys.js";
+import { generateIdempotencyKey, sendWithKey } from "./idempotency_keys.js";
 import type { MatchResults, ScoreCorrection } from "./match_types.js";
 import type { ProgramLanguage, ProgramSummary, StoredProgram } from "./program_types.js";
 import { type ErrorCode, type Permissions, type Role, TickarenaError } from "./types.js";
@@ -71,7 +71,7 @@ export interface Roster {
 }
 
 export interface CreateOptions {
-  /** A repetition of the call with the same key and arguments returns the same arena. */
+  /** A repetition of the call with the same key and arguments takes effect only once. */
   idempotencyKey?: string;
 }
 
@@ -130,11 +130,12 @@ export interface ShareLink {
 
 /**
  * The HTTP API; docs/http-api.md names the role that each call needs. Failures are TickarenaErrors.
- * After "timeout", a change may have taken effect. A creation, fork, save or score correction that
- * repeats a failed call of the same Api takes effect only once.
+ * After "timeout", a change may have taken effect. To repeat a creation, fork or score correction,
+ * pass the error's `idempotencyKey`.
  */
 export class Api {
-  private readonly keys = new IdempotencyKeys();
+  /** The idempotency key of each save that has not succeeded, by its arguments. */
+  private readonly saveKeys = new Map<string, string>();
 
   constructor(readonly endpoint: Endpoint) {}
 
@@ -172,14 +173,24 @@ export class Api {
     await requestChange(this.endpoint, "DELETE", path);
   }
 
-  /** The range defaults to all verified ticks. Fails with "conflict" if `name` has another range. */
-  saveExperiment(
+  /**
+   * The range defaults to all verified ticks. Fails with "conflict" if `name` has another range.
+   * A call that repeats a failed one returns the experiment that the failed one may have saved.
+   */
+  async saveExperiment(
     arenaId: number,
     name: string,
     range: { firstTick?: number; lastTick?: number } = {},
   ): Promise<Experiment> {
     const fields = { name, first_tick: range.firstTick, last_tick: range.lastTick };
-    return this.requestCreation(`/v1/arenas/${arenaId}/experiments`, fields);
+    // Names are unique within an arena, so equal arguments cannot mean a second experiment.
+    const request = JSON.stringify([arenaId, fields]);
+    const key = this.saveKeys.get(request) ?? generateIdempotencyKey();
+    this.saveKeys.set(request, key);
+    const path = `/v1/arenas/${arenaId}/experiments`;
+    const experiment = await this.requestCreation<Experiment>(path, fields, key);
+    this.saveKeys.delete(request);
+    return experiment;
   }
 
   async listExperiments(arenaId: number): Promise<Experiment[]> {
@@ -362,15 +373,15 @@ export class Api {
   adjustScore(
     arenaId: number,
     { participantId, ...fields }: ScoreCorrection,
+    { idempotencyKey }: CreateOptions = {},
   ): Promise<{ tick: number }> {
     const body = { action: "adjust_score", participant_id: participantId, ...fields };
-    return this.keys.sendWithKey([arenaId, body], (key) => this.requestAction(arenaId, body, key));
+    return sendWithKey(idempotencyKey, (key) => this.requestAction(arenaId, body, key));
   }
 
   /** Moves a participant to another team, in the lobby. */
   setTeam(arenaId: number, participantId: number, team: string): Promise<{ tick: number }> {
     const body = { action: "set_team", participant_id: participantId, team };
-    // The key of a failed call would make this one do nothing, although the team has changed since.
     return this.requestAction(arenaId, body, generateIdempotencyKey());
   }
 
@@ -420,11 +431,11 @@ export class Api {
         ...fields,
         idempotency_key: idempotencyKey,
       });
-    return key ? send(key) : this.keys.sendWithKey([path, fields], send);
+    return sendWithKey(key, send);
   }
 
   private requestAction(arenaId: number, body: object, key: string): Promise<{ tick: number }> {
-    const path = `/v1/arenas/${arenaId}/actions?idempotency_key=${key}`;
+    const path = `/v1/arenas/${arenaId}/actions?idempotency_key=${encodeURIComponent(key)}`;
     return requestJson(this.endpoint, "POST", path, body);
   }
 }

@@ -278,6 +278,8 @@ export type CommandOutcome =
 
 export class TickarenaError extends Error {
   override readonly name = "TickarenaError";
+  /** After a creation, fork or score correction: the key that makes another call its repetition. */
+  declare idempotencyKey?: string;
 
   constructor(
     readonly code: ErrorCode,
