@@ -118,6 +118,15 @@ class SimulationTest(unittest.TestCase):
         outcome = Simulation(EMPTY_SCENE).move_rover(distance=1, tick=50).result()
         self.assertEqual((outcome.status, outcome.code), ("refused", "invalid_argument"))
 
+    @unittest.expectedFailure
+    def test_delayed_drive_arrives_in_a_side_view_scene(self):
+        """Known issue: the move ends short of its target, and reports an obstacle."""
+        robot = Robot(Simulation({"kind": "pendulums"}, input_delay_ticks=12))
+        robot.wait_seconds(2)
+        start_x = robot.get_x()
+        self.assertTrue(robot.drive_distance(1))
+        self.assertAlmostEqual(robot.get_x() - start_x, 1, delta=0.006)
+
     def test_command_cannot_be_cancelled(self):
         simulation = Simulation(EMPTY_SCENE)
         command = simulation.drive(1, 1)
