@@ -45,10 +45,12 @@ The client core and the SDKs.
 - [A wait in a Python signal handler blocks the client](bug-python-signal-handler-wait.md)
 - [An interrupt or `cancel()` broke a Python Simulation](bug-python-simulation-interrupt.md)
 - [Python's wait returned on a backlog](bug-python-wait-reads-backlog.md)
+- [A score correction succeeded and was never applied](bug-remembered-key-drops-correction.md)
 - [JavaScript commands dropped arguments](bug-sdk-drops-arguments.md)
 - [A fast control loop got its commands applied 2 s late](bug-sdk-flood-delay.md)
 - [A value that is no id named another object](bug-sdk-id-arguments.md)
 - [More than 16 connected sessions of one identity evicted each other](bug-sessions-evict-each-other.md)
+- [A drive on open ground returns false in a side view (open)](bug-side-view-drive-reports-blocked.md)
 - [A slow downlink made the SDKs refuse a third of their commands](bug-slow-link-refuses-commands.md)
 - [A client's doubled timeouts lasted through a healthy connection](bug-timeout-backoff-never-expires.md)
 - [After a failed seek, a TypeScript replay named the wrong tick](bug-typescript-failed-seek.md)

@@ -22,8 +22,10 @@ The stepper, the world and scenes.
 - [Friction did not hold a box in a centrifuge](bug-centrifuge-load-slips.md)
 - [A column fell if it touched a static wall](bug-column-beside-wall-falls.md)
 - [A crushed ball passed through a seam](bug-crushed-ball-seam.md)
+- [While one router was down, absent students played in all arenas](bug-dead-router-disables-absences.md)
 - [Distant bodies changed an experiment](bug-distant-bodies-change-experiment.md)
 - [A tall stack of similar masses sank or toppled](bug-even-stack-sinks.md)
+- [An export moved the start of a returned mechanism, and made a servo spin](bug-export-moves-mechanisms.md)
 - ["Save this state as a scene" returned documents that create no arena](bug-exported-scene-refused.md)
 - [Errors of fast impacts on a damped floor (open)](bug-fast-impact-errors-on-damped-floor.md)
 - [An untouched flush wall shook itself down](bug-flush-wall-collapses.md)
@@ -35,11 +37,14 @@ The stepper, the world and scenes.
 - [A swing with a loose load lost energy](bug-loaded-swing-loses-energy.md)
 - [Moving bodies pass through each other, or rebound from a pile](bug-moving-bodies-pass-through.md)
 - [A moving inelastic row rebounded on a damped floor](bug-moving-row-rebounds.md)
+- [An offline match had other hashes than the live one](bug-offline-match-hash-differs.md)
 - [A kinematic paddle ejects a body that it jams](bug-paddle-ejects-jammed-body.md)
 - [A pendulum bounced early](bug-pendulum-bounces-early.md)
 - [A ray misses a box whose edge it follows](bug-ray-misses-edge.md)
+- [A connection that was down at the start cost a student the round](bug-reconnected-student-misses-round.md)
 - [A plank that rocked on a cylinder gained energy](bug-rocking-plank-gains-energy.md)
 - [A hinged rotor gained energy](bug-rotor-gains-energy.md)
+- [A round continued with nobody](bug-round-without-players.md)
 - [A rover pressed a small ball 4 cm into a wall](bug-rover-compresses-ball.md)
 - [A rover returned over a small post](bug-rover-outline.md)
 - [Rules fired at once, or were accepted and never acted](bug-rules-that-cannot-act.md)

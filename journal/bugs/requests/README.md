@@ -16,6 +16,7 @@ HTTP requests, commands and the cluster map. The [owner directory](../../owner-d
 - [A tick exceeded its command limits](bug-5.15-tick-command-limits.md)
 - [The keep-alive timeout closed an active upload](bug-5.19-keep-alive-timeout.md)
 - [`status ID` named the wrong cause of a pause or a suspension](bug-arena-status-names-wrong-cause.md)
+- [In round 65, most input reports of a class got 429](bug-class-reports-start-a-replay-each.md)
 - [A clear removed a student whom it did not name](bug-clear-truncates-ids.md)
 - [A new leader accepted a creation from before partitions were added](bug-creation-during-growth-and-failover.md)
 - [One idempotency key made two arenas while partitions were added](bug-creation-during-growth.md)
@@ -28,6 +29,7 @@ HTTP requests, commands and the cluster map. The [owner directory](../../owner-d
 - [The outdated entry of a deleted arena replaced its latest one](bug-outdated-entry-beside-retired-one.md)
 - [Six oversized scenes aborted a gateway with 512 MiB](bug-oversized-scenes-abort-gateway.md)
 - [Practice failed for most of a large class](bug-practice-fails-for-large-class.md)
+- [Practice ran the old engine of an upgraded arena](bug-practice-runs-old-engine.md)
 - [The rate of program changes held only per gateway](bug-program-rate-per-gateway.md)
 - [A quota above 1,000 gave 503 with a false cause](bug-quota-above-1000.md)
 - [A repeated creation made a second arena, or got 429](bug-repeated-creation.md)
@@ -42,6 +44,7 @@ HTTP requests, commands and the cluster map. The [owner directory](../../owner-d
 - [A slowly sent request body had no deadline](bug-slow-request-body.md)
 - [A new controller leader confirmed a stale map](bug-stale-map-confirmed.md)
 - [A sequencer that was cut from the controller's leader kept a stale map](bug-stale-map-on-cut-sequencer.md)
+- [A stored program save was answered with 429](bug-stored-save-is-rate-limited.md)
 - [One student's replays blocked a gateway's teachers](bug-student-replays-block-teachers.md)
 - [A removed student took the teacher's share of request bodies](bug-student-takes-upload-share.md)
 - [A TLS response lost its end for a slow reader](bug-tls-response-truncated.md)

@@ -32,6 +32,7 @@ The web app and its code panel.
 - [The Push tool made light bodies oscillate](bug-push-oscillates.md)
 - [Python in the page skipped actions and printed "Finished."](bug-python-skips-waits.md)
 - [The Results dialog credited the wrong team, counted a correction twice, and went stale](bug-results-dialog-miscounts.md)
+- [A ring around a race ended the round before the last racer could finish](bug-ring-ends-race-early.md)
 - [The page said "saved" for text that the servers lacked, and lost edits](bug-saved-without-newest-version.md)
 - [Every position, size and color field of the scene editor failed](bug-scene-editor-fields-fail.md)
 - [On a slow connection, the editor opened JavaScript instead of the student's program](bug-slow-list-opens-wrong-language.md)
