@@ -6,6 +6,7 @@ import {
   joinInBrowser,
   saveScreenshot,
   useClusterAndBrowser,
+  waitForStatus,
   waitForText,
 } from "./browser.js";
 
@@ -179,3 +180,27 @@ test("a function of blocks may wait, and its stored blocks open on another devic
   await saveScreenshot(page, "functions");
   assert.equal((await api.listPrograms(links.id))[0].version, 1);
 });
+
+const deadlineTodo = "known issue: the arena of a program lacks this method of the SDK";
+test("JavaScript can wait for the input deadline", { todo: deadlineTodo }, async (t) => {
+  const page = await openEditor(t, "JavaScript");
+  assert.match(await runProgram(page, "await arena.waitForInputDeadline();"), /^Finished/);
+});
+
+const practiceTodo = "known issue: the clock of practice runs while the program loads";
+test(
+  "a program in practice starts at the scene's first step",
+  { todo: practiceTodo },
+  async (t) => {
+    const links = await fixture.cluster.createArena(SCENE);
+    const [page] = await joinInBrowser(t, fixture.browser, [links.student]);
+    await clickButton(page, "Code");
+    await clickButton(page, "Practice");
+    await waitForStatus(page, "Practice");
+    await page.getByLabel("Language").selectOption("JavaScript");
+    await page.locator("#language:enabled").waitFor();
+    const stepCount = parseInt(await runProgram(page, "console.log(arena.stepCount);"));
+    // The first step claims the rover.
+    assert.ok(stepCount <= 1, `stepCount=${stepCount}`);
+  },
+);

@@ -277,6 +277,18 @@ class ObjectStoreTest(BackupClusterTest):
         await self.start_cluster()
         await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}")
 
+    @unittest.expectedFailure
+    async def test_sequencers_with_another_bucket_report_no_loss(self) -> None:
+        """A known issue: the log does not record which bucket has an object."""
+        (arena_id,) = await self.create_arenas(1)
+        await self.wait_for_eviction(arena_id)
+        other_directory = self.cluster.directory / "other-store"
+        other_directory.mkdir()
+        other_store = self.enterContext(StoreServer(other_directory))
+        await self.configure_sequencers(other_store.format_configuration())
+        _, response = await self.request(self.admin, "GET", f"/v1/arenas/{arena_id}")
+        self.assertEqual(response["error"]["code"], "unavailable", response)
+
     async def test_pack_is_uploaded_over_a_narrow_link(self) -> None:
         self.store.upload_bytes_per_s = 12_000
         body = {"name": "a", "scene": {"kind": "field", "bodies": 4000}}

@@ -1,12 +1,14 @@
 """A backup of many arenas shares its syncs, and still replaces each arena's copy atomically."""
 
 import asyncio
+import fcntl
 import os
 import subprocess
 import unittest.mock
 from pathlib import Path
 
 from backup_fixture import BackupClusterTest
+from fixture import wait_until
 
 ARENA_COUNT = 256
 
@@ -78,3 +80,43 @@ class BulkBackupTest(BackupClusterTest):
         await self.check_command("restore", self.backup_directory)
         listing = await self.check_command("arena", "list")
         self.assertCountEqual([arena["id"] for arena in listing], self.arena_ids)
+
+    @unittest.expectedFailure
+    async def test_terminated_backup_keeps_the_arenas_that_it_copied(self) -> None:
+        """A known issue: only a full batch or the end of the backup publishes the records."""
+        log_path = self.cluster.directory / "events"
+        os.mkfifo(log_path)
+        api = self.cluster.api
+        command = [self.cluster.binary, "backup", self.backup_directory]
+        command += ["--url", api.gateway_urls[0], "--token", api.admin_token]
+        variables = {
+            "LD_PRELOAD": str(self.library),
+            "EVENT_LOG": str(log_path),
+            "FAILED_SYNC_NUMBER": "0",
+        }
+        with open(log_path, "r+b", buffering=0) as events:
+            # The backup blocks once it is this many bytes of events ahead, so it cannot finish.
+            fcntl.fcntl(events, fcntl.F_SETPIPE_SZ, 4096)
+            os.set_blocking(events.fileno(), False)
+            process = await asyncio.create_subprocess_exec(
+                *command, env={**os.environ, **variables}, stdout=subprocess.DEVNULL
+            )
+            try:
+
+                async def has_copied_a_quarter() -> bool:
+                    events.read(4096)
+                    records = list(self.backup_directory.glob("arenas/*/record*"))
+                    return len(records) >= ARENA_COUNT // 4
+
+                async def has_exited() -> bool:
+                    events.read()
+                    return process.returncode is not None
+
+                await wait_until(has_copied_a_quarter)
+                process.terminate()
+                await wait_until(has_exited)
+            finally:
+                if process.returncode is None:
+                    process.kill()
+        summary = await self.check_command("backup", self.backup_directory)
+        self.assertLess(summary["copied_arena_count"], ARENA_COUNT)

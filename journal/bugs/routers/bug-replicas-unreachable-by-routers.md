@@ -12,4 +12,4 @@
 - **Tests.** `UnreachableReplicas.*` in `tests/unit/app/node/link_cut_test.cpp`.
 - **Cost.** While such a cut lasts, the reachable simulators carry two replicas of each arena, even if they share a zone.
 - **Still open.** The move needs the controller's maps. A router that is cut like this gets no frames if another router reaches
-  the simulators; its viewers must change routers.
+  the simulators; its viewers must change routers. Expected failure: `UnreachableReplicas.ViewsResumeIfAnotherRouterReachesTheSimulators`.

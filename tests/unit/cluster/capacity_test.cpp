@@ -1,5 +1,6 @@
 #include "cluster/capacity.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/congestion_meter.hpp"
@@ -68,6 +69,19 @@ TEST_F(ClusterCapacity, ReservationsAddToTheMeasuredCoresAndMemory) {
   nodes.back().simulator_load = &report;
   EXPECT_NEAR(compute_capacity(nodes).cores.reserved, 3, 0.01);
   EXPECT_NEAR(compute_capacity(nodes).memory_mib.get_headroom(), 5, 0.01);
+}
+
+/// A known issue: a load report does not identify its control group.
+TEST_F(ClusterCapacity, MemoryOfASharedControlGroupCountsOnce) {
+  const pb::SimulatorLoad report;
+  for (int index = 0; index < 3; ++index) {
+    pb::NodeLoad& load = *add_node("a", 1).mutable_load();
+    load.set_memory_limit_mib(100);
+    load.set_memory_utilization(0.5);
+    nodes.back().simulator_load = &report;
+  }
+  const double headroom_mib = compute_capacity(nodes).memory_mib.get_headroom();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(headroom_mib, 85 - 50, 0.01), "headroom_mib");
 }
 
 TEST(Congestion, CountsOnlyTheWaitOfMostJobsForEachOfTheirTicks) {

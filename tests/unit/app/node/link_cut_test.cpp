@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -200,6 +201,20 @@ TEST_F(UnreachableReplicas, ViewsResumeIfOnlyADrainedRouterReachesTheSimulators)
   for (size_t index = 0; index < test_.students.size(); index += 2) {
     EXPECT_GT(test_.students[index]->update_times.back(), test_.simulation.get_time() - 1s);
   }
+}
+
+/// A known issue: replicas move only from a simulator that no router reaches.
+TEST_F(UnreachableReplicas, ViewsResumeIfAnotherRouterReachesTheSimulators) {
+  routers_.pop_back();
+  cut_simulators(2);
+  int stale_view_count = 0;
+  // The students of the first router.
+  for (size_t index = 0; index < test_.students.size(); index += 2) {
+    if (test_.students[index]->update_times.back() < test_.simulation.get_time() - 10s) {
+      ++stale_view_count;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_view_count, 0), "stale_view_count");
 }
 
 TEST_F(UnreachableReplicas, DrainKeepsTwoReachableReplicas) {

@@ -1,6 +1,7 @@
 #include "client/binding/rover_motion.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <deque>
@@ -201,6 +202,15 @@ TEST(RoverMotionFaults, SnapshotAddsNoRevolutionOnTheDefaultFloor) {
       }
     }
   }
+}
+
+/// A known issue: a snapshot has the rover's angle, but not the revolutions of the skipped frames.
+TEST(RoverMotionFaults, SnapshotAddsNoRevolutionWithoutDamping) {
+  MotionTest test(0);
+  const Network network{
+      .delay_ticks = 4, .outage_start = 25, .outage_ticks = 150, .skips_frames = true};
+  ASSERT_EQ(test.run_motion(make_turn(900, 360), network), "ok");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(test.get_degrees(), 900, 0.2), "get_degrees");
 }
 
 TEST(RoverMotionFaults, SlideAlongAWallIsBlocked) {

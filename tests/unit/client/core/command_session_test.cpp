@@ -1,6 +1,7 @@
 #include "client/core/command_session.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -181,6 +182,17 @@ TEST_F(CommandExpiry, ClockSuspensionRequiresANewerEpoch) {
   }
   deliver_message(EpochOpened{3, kArenaId, {1}, {5000}});
   EXPECT_NEAR(get_last_expiry_tick(), 5000 + kLifetimeTicks, 1);
+}
+
+/// A known issue: the send deadline is on the monotonic clock, which stops during a sleep.
+TEST_F(CommandExpiry, CommandThatWasUnsentBeforeASleepIsNotSent) {
+  drop_connection();
+  submit_commands({"x"});
+  now += 1ms;
+  client->get_view_session().on_clock_suspended(now);
+  accept_connection();
+  confirm_epoch();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_sent_commands(), IsEmpty()), "1:x");
 }
 
 TEST_F(CommandSessionTest, ResendsOnlyUnsavedCommandsInOrderAfterRouterLoss) {

@@ -117,6 +117,36 @@ TEST(Invariants, EnergyLimitDoesNotStallAnIsland) {
              check_absence_of_stalls);
 }
 
+/// Returns the greatest distance between the anchors of a hinge or weld, in meters.
+double measure_joint_gap(TestWorld& world) {
+  const auto get_anchor_position = [&](BodyId body_id, Vector2 anchor) {
+    const Sample body = world.get_sample(*world.engine.find_body(body_id));
+    return Point(body.x, body.y) +
+           std::polar(1.0, body.angle) * Point(to_double(anchor.x), to_double(anchor.y));
+  };
+  double gap = 0;
+  for (const JointId joint_id : world.engine.get_joint_ids()) {
+    const JointDefinition joint = *world.engine.find_joint(joint_id);
+    if (joint.type == JointType::kRevolute || joint.type == JointType::kWeld) {
+      gap = std::max(gap, std::abs(get_anchor_position(joint.body_a, joint.anchor_a) -
+                                   get_anchor_position(joint.body_b, joint.anchor_b)));
+    }
+  }
+  return gap;
+}
+
+TEST(Approximation, StruckLinkageEndsWithAnOpenJoint) {
+  double gap = 0;
+  run_trials(0, {30, 156, 709'310}, [&](Trial& trial) {
+    RandomScene scene(trial, 30);
+    add_struck_linkage(scene, trial);
+    scene.add_static_bodies();
+    scene.world.run_for(6);
+    gap = std::max(gap, measure_joint_gap(scene.world));
+  });
+  expect_known_error(gap, 0.05, 0.02);
+}
+
 TEST(Invariants, StiffSpringOnALongLeverLetsItsLoadSwing) {
   TestWorld world(kSideView);
   const BodyIndex base = world.add_wall(make_ball(0.05), 0, 5);

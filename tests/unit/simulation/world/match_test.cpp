@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -111,6 +112,17 @@ constexpr std::string_view kRingFields = R"("remaining_players": 1,
   "phases": {"running": {"can_join": false}}, "zones": [{"name": "ring", "radius": 3}], "rules": [
   {"when": "leave", "body": "rover", "zone": "ring", "actions": [{"type": "eliminate"}]},
   {"when": "stay", "body": "rover", "zone": "ring", "time_s": 1, "actions": [{"type": "add"}]}])";
+
+/// A known issue: no status describes a player who neither finished nor was eliminated.
+TEST_F(MatchTest, CsvOfAFinishedRoundHasNoPlayingStatus) {
+  create_match(kRingFields);
+  start_round();
+  drive_rover(1, -3);
+  run_ticks(100);
+  ASSERT_EQ(get_phase(), Phase::kFinished);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(format_csv(), testing::Not(testing::HasSubstr(",playing,"))),
+                          "format_csv");
+}
 
 TEST_F(MatchTest, LastPlayerWinsAndALateJoinerWaits) {
   create_match(kRingFields);
