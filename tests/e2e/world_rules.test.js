@@ -136,3 +136,16 @@ print(replay.get_scene_body_ids())`;
   assert.equal(await readFile(path, "utf8"), formatCsv(rows));
   assert.match(formatCsv(rows), /,0,,"","Fork",""\r\n.*,0,1,"","Fork",""\r\n$/);
 });
+
+const forkTodo = "known issue: a correction cannot name an inherited player";
+test("a score that a fork has inherited can be corrected", { todo: forkTodo }, async (t) => {
+  const { api } = cluster;
+  const links = await cluster.createArena({ kind: "collect", match: { countdown_s: 0 } });
+  const teacher = await joinAs(t, links.teacher, { claimsRover: false });
+  const { participantId } = await joinAs(t, links.student);
+  await teacher.startRound();
+  await teacher.endRound();
+  const { id } = await api.forkArena(links.id);
+  await api.adjustScore(id, { round: 1, participantId, amount: 2 });
+  assert.equal((await api.getResults(id)).rounds[0].players[0].score, 2);
+});
