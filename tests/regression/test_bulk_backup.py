@@ -1,16 +1,21 @@
 """A backup of many arenas shares its syncs, and still replaces each arena's copy atomically."""
 
 import asyncio
+import contextlib
 import fcntl
 import os
+import signal
 import subprocess
 import unittest.mock
+from collections.abc import AsyncIterator
+from io import FileIO
 from pathlib import Path
 
 from backup_fixture import BackupClusterTest
 from fixture import wait_until
 
 ARENA_COUNT = 256
+BATCH_DURATION_MAX_S = 30
 
 
 class BulkBackupTest(BackupClusterTest):
@@ -81,9 +86,9 @@ class BulkBackupTest(BackupClusterTest):
         listing = await self.check_command("arena", "list")
         self.assertCountEqual([arena["id"] for arena in listing], self.arena_ids)
 
-    @unittest.expectedFailure
-    async def test_terminated_backup_keeps_the_arenas_that_it_copied(self) -> None:
-        """A known issue: only a full batch or the end of the backup publishes the records."""
+    @contextlib.asynccontextmanager
+    async def block_backup(self) -> AsyncIterator[tuple[asyncio.subprocess.Process, FileIO]]:
+        """Yields a backup that has copied a quarter, and the events whose reading continues it."""
         log_path = self.cluster.directory / "events"
         os.mkfifo(log_path)
         api = self.cluster.api
@@ -94,7 +99,7 @@ class BulkBackupTest(BackupClusterTest):
             "EVENT_LOG": str(log_path),
             "FAILED_SYNC_NUMBER": "0",
         }
-        with open(log_path, "r+b", buffering=0) as events:
+        with FileIO(log_path, "r+") as events:
             # The backup blocks once it is this many bytes of events ahead, so it cannot finish.
             fcntl.fcntl(events, fcntl.F_SETPIPE_SZ, 4096)
             os.set_blocking(events.fileno(), False)
@@ -102,21 +107,50 @@ class BulkBackupTest(BackupClusterTest):
                 *command, env={**os.environ, **variables}, stdout=subprocess.DEVNULL
             )
             try:
-
-                async def has_copied_a_quarter() -> bool:
-                    events.read(4096)
-                    records = list(self.backup_directory.glob("arenas/*/record*"))
-                    return len(records) >= ARENA_COUNT // 4
-
-                async def has_exited() -> bool:
-                    events.read()
-                    return process.returncode is not None
-
-                await wait_until(has_copied_a_quarter)
-                process.terminate()
-                await wait_until(has_exited)
+                await self.continue_backup(events, "record*", ARENA_COUNT // 4)
+                yield process, events
             finally:
                 if process.returncode is None:
                     process.kill()
+                await process.wait()
+
+    async def continue_backup(self, events: FileIO, pattern: str, file_count_min: int) -> None:
+        async def has_files() -> bool:
+            events.read(4096)
+            return len(list(self.backup_directory.glob(f"arenas/*/{pattern}"))) >= file_count_min
+
+        await wait_until(has_files)
+
+    async def test_terminated_backup_keeps_the_arenas_that_it_copied(self) -> None:
+        async with self.block_backup() as (process, events):
+
+            async def has_exited() -> bool:
+                events.read(4096)
+                return process.returncode is not None
+
+            process.terminate()
+            await wait_until(has_exited)
+        self.assertEqual(process.returncode, -signal.SIGTERM)
+        self.assertEqual((self.backup_directory / "status").read_text(), "incomplete\n")
         summary = await self.check_command("backup", self.backup_directory)
         self.assertLess(summary["copied_arena_count"], ARENA_COUNT)
+
+    async def test_slow_backup_commits_a_batch_before_its_end(self) -> None:
+        async with self.block_backup() as (process, events):
+            await asyncio.sleep(BATCH_DURATION_MAX_S)
+            lines = bytearray()
+
+            async def has_exited() -> bool:
+                has_ended = process.returncode is not None
+                lines.extend(events.readall() or b"")
+                return has_ended
+
+            await wait_until(has_exited)
+        self.assertEqual(process.returncode, 0)
+        # Each batch has three.
+        self.assertGreater(lines.count(b"syncfs -"), 3)
+
+    async def test_restore_of_an_incomplete_backup_without_a_record_fails(self) -> None:
+        self.assertEqual((await self.run_logged_backup(failed_sync_number=1))[0], 1)
+        await self.replace_cluster()
+        self.assertIn("has no arena", await self.get_failure("restore", self.backup_directory))

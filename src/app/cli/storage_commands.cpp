@@ -7,6 +7,7 @@
 #include "app/cli/output_file.hpp"
 #include "app/cli/progress_line.hpp"
 #include "app/cli/table.hpp"
+#include "app/cli/termination_guard.hpp"
 #include "base/compression.hpp"
 #include "base/text_file.hpp"
 #include "history/backup/backup.hpp"
@@ -148,9 +149,10 @@ Json describe_world(const world::World& world) {
 }  // namespace
 
 Result<void> run_backup(ApiClient& client, const StorageOptions& options, bool prints_json) {
-  const Result<BackupSummary> summary =
-      back_up_cluster(client, options.directory, options.verifies,
-                      std::chrono::days(options.keep_deleted_days), make_observer(ProgressLine()));
+  const TerminationGuard termination_guard;
+  const Result<BackupSummary> summary = back_up_cluster(
+      client, options.directory, options.verifies, std::chrono::days(options.keep_deleted_days),
+      make_observer(ProgressLine()), termination_guard.get_stop_token());
   TICKARENA_RETURN_IF_ERROR(summary);
   return print_object(Json{{"arena_count", summary->arena_count},
                            {"experiment_count", summary->experiment_count},

@@ -190,7 +190,8 @@ Result<size_t> retire_entries(const BackupDirectory& directory, const Names& del
 
 Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path, bool verifies,
                                       std::chrono::days deleted_retention,
-                                      const ProgressObserver& on_progress) {
+                                      const ProgressObserver& on_progress,
+                                      const std::stop_token& stop_token) {
   // The lock precedes the listing, which another backup would otherwise overtake.
   Result<BackupDirectory> directory = BackupDirectory::open(path, /*may_create=*/true);
   TICKARENA_RETURN_IF_ERROR(directory);
@@ -209,6 +210,7 @@ Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path
   const std::vector<pb::ArenaDescription>& arenas = plan->arenas;
   BackupSummary summary{.deleted_arena_count = plan->deleted_entries.size()};
   EntryWriter writer(*directory, arenas.size());
+  const std::stop_callback flush_on_stop(stop_token, [&writer] { std::ignore = writer.flush(); });
   std::mutex mutex;
   std::set<std::string> losses;
   const auto copy_arena = [&](ApiClient& worker, size_t index) -> Result<void> {
@@ -243,6 +245,10 @@ Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path
   const Result<void> flushed = writer.flush();
   TICKARENA_RETURN_IF_ERROR(copied);
   TICKARENA_RETURN_IF_ERROR(flushed);
+  // The batch of `flush_on_stop` may have failed.
+  if (stop_token.stop_requested()) {
+    return make_error(ErrorCode::kUnavailable, "the backup was interrupted; run it again");
+  }
   TICKARENA_RETURN_IF_ERROR(directory->write_manifest(plan->manifest));
   TICKARENA_RETURN_IF_ERROR(directory->set_complete(true));
   if (!losses.empty()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <stop_token>
 #include <string>
 
 #include "history/backup/backup_client.hpp"
@@ -23,9 +24,11 @@ struct BackupSummary {
 /// at one moment during the call, and replaces its earlier copy atomically. With `verifies`, files
 /// of earlier backups are reread, and copied again if they are damaged. The copy of a deleted
 /// arena is kept for `deleted_retention`. Fails with kConflict, and changes nothing, if the cluster
-/// does not continue the backup's history.
+/// does not continue the backup's history. A stop request on `stop_token` returns once the arenas
+/// copied so far are durable, so that its caller can end the process.
 Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path, bool verifies,
                                       std::chrono::days deleted_retention,
-                                      const ProgressObserver& on_progress);
+                                      const ProgressObserver& on_progress,
+                                      const std::stop_token& stop_token);
 
 }  // namespace tickarena

@@ -9,9 +9,10 @@ namespace {
 
 /// A sync of the file system also waits for other programs' writes, which few entries do not repay.
 constexpr size_t kBulkEntryCountMin = 256;
-/// A batch is committed at either limit. They bound the work that a killed process loses.
+/// A batch is committed at any of these limits. They bound the work that a killed process loses.
 constexpr size_t kBatchEntryCountMax = 8192;
 constexpr size_t kBatchBytesMax = size_t{256} << 20;
+constexpr std::chrono::seconds kBatchDurationMax{30};
 
 }  // namespace
 
@@ -39,13 +40,13 @@ Result<void> EntryWriter::commit_record(StagedEntry entry, const pb::ArenaRecord
   std::unique_lock lock(mutex_);
   batch_bytes_ += entry.size_bytes;
   batch_.push_back({std::move(entry), std::move(used_names)});
-  if (batch_.size() < kBatchEntryCountMax && batch_bytes_ < kBatchBytesMax) {
+  const bool is_due = batch_.size() >= kBatchEntryCountMax || batch_bytes_ >= kBatchBytesMax ||
+                      std::chrono::steady_clock::now() - batch_start_time_ >= kBatchDurationMax;
+  if (!is_due || std::exchange(is_flush_requested_, true)) {
     return {};
   }
-  batch_bytes_ = 0;
-  const std::vector<PendingEntry> batch = std::exchange(batch_, {});
   lock.unlock();
-  return commit_batch(batch);
+  return flush();
 }
 
 Result<void> EntryWriter::commit_blobs(StagedEntry& entry) const {
@@ -57,8 +58,18 @@ Result<void> EntryWriter::commit_blobs(StagedEntry& entry) const {
 }
 
 Result<void> EntryWriter::flush() {
+  if (bulk_writer_ == nullptr) {
+    return {};
+  }
+  const std::lock_guard flush_lock(flush_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::vector<PendingEntry> batch = std::exchange(batch_, {});
+  batch_bytes_ = 0;
+  batch_start_time_ = std::chrono::steady_clock::now();
+  is_flush_requested_ = false;
+  lock.unlock();
   // Even an empty batch syncs, because a killed backup can leave records that are not durable.
-  return bulk_writer_ == nullptr ? Result<void>() : commit_batch(std::exchange(batch_, {}));
+  return commit_batch(batch);
 }
 
 Result<void> EntryWriter::publish_blobs(const StagedEntry& entry) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <mutex>
 #include <set>
 #include <string>
@@ -30,7 +31,7 @@ class EntryWriter {
   Result<void> commit_record(StagedEntry entry, const pb::ArenaRecord& arena);
   /// For an entry that gets no new record. The directory has its blobs after this call.
   Result<void> commit_blobs(StagedEntry& entry) const;
-  /// No other call may be in progress.
+  /// Commits the records of all calls of commit_record() that have returned.
   Result<void> flush();
 
  private:
@@ -46,9 +47,14 @@ class EntryWriter {
   const BackupDirectory& directory_;
   /// Null if each file is synced.
   const std::unique_ptr<BulkWriter> bulk_writer_;
+  /// Held throughout flush(), and locked before `mutex_`.
+  std::mutex flush_mutex_;
   std::mutex mutex_;
   std::vector<PendingEntry> batch_;
   size_t batch_bytes_ = 0;
+  std::chrono::steady_clock::time_point batch_start_time_ = std::chrono::steady_clock::now();
+  /// True from the record that reaches a limit until its thread has taken the batch.
+  bool is_flush_requested_ = false;
 };
 
 }  // namespace tickarena

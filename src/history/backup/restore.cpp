@@ -478,6 +478,12 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
     restore.add_error(
         {ErrorCode::kNotFound,
          "this backup has neither an arena nor a manifest; it may be a partial copy"});
+  } else if (!restore.summary.is_backup_complete &&
+             std::ranges::none_of(*entries, [&](const std::string& entry) {
+               const Result<pb::ArenaRecord> record = directory->read_record(entry);
+               return record || record.error().code != ErrorCode::kNotFound;
+             })) {
+    restore.add_error({ErrorCode::kNotFound, "this backup is incomplete and has no arena"});
   }
   if (!restore.manifest.is_export) {
     TICKARENA_RETURN_IF_ERROR(check_attestations(*directory, target, *entries, options));
