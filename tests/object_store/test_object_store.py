@@ -277,9 +277,7 @@ class ObjectStoreTest(BackupClusterTest):
         await self.start_cluster()
         await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}")
 
-    @unittest.expectedFailure
     async def test_sequencers_with_another_bucket_report_no_loss(self) -> None:
-        """A known issue: the log does not record which bucket has an object."""
         (arena_id,) = await self.create_arenas(1)
         await self.wait_for_eviction(arena_id)
         other_directory = self.cluster.directory / "other-store"
@@ -288,6 +286,29 @@ class ObjectStoreTest(BackupClusterTest):
         await self.configure_sequencers(other_store.format_configuration())
         _, response = await self.request(self.admin, "GET", f"/v1/arenas/{arena_id}")
         self.assertEqual(response["error"]["code"], "unavailable", response)
+        await self.wait_for_problem("another endpoint or bucket")
+        await self.configure_sequencers(self.store.format_configuration())
+        await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}")
+
+    async def test_loss_is_reported_once_a_new_endpoint_has_returned_another_object(self) -> None:
+        arena_ids: list[int] = []
+        partitions: dict[int, list[int]] = {}
+        while all(len(ids) < 4 for ids in partitions.values()):
+            arena_ids += await self.create_arenas(1)
+            partitions.setdefault(arena_ids[-1] % 10_000, []).append(arena_ids[-1])
+        lost_id, *intact_ids = max(partitions.values(), key=len)
+        await self.wait_for_eviction(*arena_ids)
+        endpoint = f"http://{self.store.minio_address}"
+        await self.configure_sequencers(self.store.format_configuration(endpoint))
+        for key in self.store.list_keys(lost_id):
+            self.store.send_signed_request("DELETE", key).check_returncode()
+        codes = []
+        # Several, because the partition's leader may change between the two requests.
+        for intact_id in intact_ids:
+            await self.call(self.admin, "GET", f"/v1/arenas/{intact_id}")
+            _, response = await self.request(self.admin, "GET", f"/v1/arenas/{lost_id}")
+            codes.append(response["error"]["code"])
+        self.assertIn("corrupt_data", codes)
 
     async def test_pack_is_uploaded_over_a_narrow_link(self) -> None:
         self.store.upload_bytes_per_s = 12_000

@@ -48,12 +48,17 @@ class Sequencer::Implementation final : private StateMachineProvider,
  public:
   Implementation(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
                  LogHost& log_host, SequencerOptions options)
-      : node_{environment, network, cluster,
-              log_host,    options, {network, cluster, environment.generate_random()}},
+      : node_{environment,
+              network,
+              cluster,
+              log_host,
+              std::move(options),
+              {network, cluster, environment.generate_random()}},
         cluster_(cluster),
         blob_store_(environment),
         blob_repairer_(environment, network, blob_store_, is_recomputable_blob) {
-    TICKARENA_ASSERT(options.segment_tick_count > 0 && options.hibernation_delay_ticks > 0);
+    TICKARENA_ASSERT(node_.options.segment_tick_count > 0 &&
+                     node_.options.hibernation_delay_ticks > 0);
     log_host.add_provider(kControllerPartitionId.next(), {kPartitionIdLimit - 1}, *this);
     for (const Channel channel :
          {Channel::kSession, Channel::kArena, Channel::kReplica, Channel::kWatch}) {
@@ -382,7 +387,8 @@ class Sequencer::Implementation final : private StateMachineProvider,
   StudentNetworks student_networks_{node_.environment, node_.network};
   BlobStore blob_store_;
   BlobRepairer blob_repairer_;
-  PackStore pack_store_{node_.environment, node_.options.offload.store};
+  PackStore pack_store_{node_.environment, node_.options.offload.store,
+                        node_.options.offload.store_id};
   LogSupervisor log_supervisor_{node_.environment, cluster_, node_.log_host};
   std::map<PartitionId, Partition> partitions_;
   Instant next_maintenance_time_{};
@@ -394,8 +400,8 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
 Sequencer::Sequencer(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
                      LogHost& log_host, SequencerOptions options)
-    : implementation_(
-          std::make_unique<Implementation>(environment, network, cluster, log_host, options)) {}
+    : implementation_(std::make_unique<Implementation>(environment, network, cluster, log_host,
+                                                       std::move(options))) {}
 
 Sequencer::~Sequencer() = default;
 

@@ -10,6 +10,8 @@ namespace tickarena {
 struct OffloadOptions {
   /// Null keeps all blobs on the members' disks. Must outlive the sequencer.
   ObjectStore* store = nullptr;
+  /// Identifies the endpoint and bucket in the keys of new objects. Has no '/', and may be empty.
+  std::string store_id;
   /// See PackOrigin.
   uint64_t instance_digest = 0;
   std::chrono::seconds local_period{ObjectStoreConfig().local_period_s};

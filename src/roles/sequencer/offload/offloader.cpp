@@ -73,9 +73,10 @@ bool Offloader::register_origin() {
   pb::PackOrigin& origin = *change.mutable_added_origin();
   origin.set_log_generation(raft::get_generation(context_.term));
   origin.set_instance_digest(context_.node.options.offload.instance_digest);
-  origin.set_key_prefix(fmt::format("{:016x}/{:016x}/{}/{}-{:x}/", log_host.get_history_id().value,
-                                    origin.instance_digest(), context_.partition_id,
-                                    origin.log_generation(), status->log_id.value));
+  origin.set_key_prefix(
+      fmt::format("{:016x}/{:016x}/{}/{}-{:x}{}/", log_host.get_history_id().value,
+                  origin.instance_digest(), context_.partition_id, origin.log_generation(),
+                  status->log_id.value, context_.blobs.get_pack_store().format_key_tag()));
   const auto find_index = [this, key_prefix = origin.key_prefix()] {
     origin_index_ = context_.state.get_table().get_pack_registry().find_origin_index(key_prefix);
   };
