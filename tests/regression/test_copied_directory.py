@@ -106,6 +106,41 @@ class CopiedDirectoryTest(DeploymentTest):
             self.assertIn("token", join_arena(copy, token))
             self.assertEqual(join_arena(original, token)["error"]["code"], "unauthenticated")
 
+    def assert_renamed_original_is_separate(self, copy: Path, original: Path, token: str) -> None:
+        """Only `copy` accepts its own token, and both accept the earlier `token`."""
+        for directory in copy, original:
+            self.start_local_cluster(directory)
+            self.assertIn("token", join_arena(directory, token))
+        copy_token = self.sign_token(copy)
+        self.assertIn("token", join_arena(copy, copy_token))
+        error = join_arena(original, copy_token).get("error", {})
+        self.assertEqual(error.get("code"), "unauthenticated")
+
+    def test_copy_at_the_path_of_its_renamed_original_gets_a_key(self) -> None:
+        path = self.create_original()
+        token = self.sign_token(path)
+        original = path.rename(self.directory / "renamed")
+        shutil.copytree(original, path)
+        self.assert_renamed_original_is_separate(path, original, token)
+
+    def test_copy_without_an_inode_file_gets_a_key_if_its_original_was_renamed(self) -> None:
+        path, copy = self.create_original(), self.directory / "copy"
+        token = self.sign_token(path)
+        # Release 0.4.0 does not write this file.
+        (path / "inode").unlink()
+        shutil.copytree(path, copy)
+        original = path.rename(self.directory / "renamed")
+        self.assert_renamed_original_is_separate(copy, original, token)
+
+    def test_directory_with_eight_keys_starts_after_its_inode_changed(self) -> None:
+        path = self.create_original()
+        keys = (path / "token.key").read_text().strip() + "\n"
+        keys += "".join(f"{index:064}\n" for index in range(7))
+        (path / "token.key").write_text(keys)
+        (path / "inode").write_text("0")
+        self.start_local_cluster(path)
+        self.assertEqual((path / "token.key").read_text(), keys)
+
     def test_tokens_of_a_copy_outlast_a_move_and_a_restore(self) -> None:
         copy, moved, restored = (self.directory / name for name in ("copy", "moved", "restored"))
         original = self.create_original()

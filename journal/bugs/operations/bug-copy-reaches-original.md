@@ -14,6 +14,11 @@ first start also the original's absolute paths.
 - A node's description names its instance, and a join lists only its own.
 - `up` gives a copy a new first token key. A rename, which it recognizes by the inode and the missing old path, gets none.
 
+A second tester showed that a copy still got no key if its original had been renamed: at the original's path, the inode was ignored, and a
+directory of 0.4.0, which has no recorded inode, counted as moved. Now any other inode is a copy, and so is a new path without a recorded one.
+At an unchanged path, a full `token.key` causes a warning instead of a refusal, because some file systems renumber inodes at each mount.
+A copy of a 0.4.0 directory at its original's path is still not recognized.
+
 **Options that failed on paper.**
 
 | Option | Why not |
@@ -23,6 +28,6 @@ first start also the original's absolute paths.
 | A new key for every new path | A cluster has at most 8 keys, so the eighth move would fail |
 | Commands require the lock of a running `up` | It misses `--config`, and the probe can make a starting `up` fail |
 
-**Cost.** One of the 8 keys for each generation of copies. A restore of a copy needs the copy's `token.key`.
+**Cost.** One of the 8 keys for each generation of copies, and for the first move of a 0.4.0 directory. A restore of a copy needs the copy's `token.key`.
 
 **Tests.** `test_copied_directory.py`, `RouterSelector.CopyOfAClusterListsNoRouterOfItsOriginal`.

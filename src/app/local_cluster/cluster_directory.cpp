@@ -1,6 +1,7 @@
 #include "app/local_cluster/cluster_directory.hpp"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -228,16 +229,21 @@ class DirectoryBuilder {
       const fs::path previous_root = get_cluster_root(*previous);
       const bool has_new_path = !fs::equivalent(previous_root, root_, error);
       const Result<std::string> previous_inode = read_text_file(root_ / "inode", kKeyBytesMax);
-      // A move has no original, so it uses none of the few keys that a cluster can have.
-      const bool is_moved =
-          !fs::exists(previous_root, error) && previous_inode.value_or(inode_) == inode_;
-      // Release 0.4.0 gave a copy an instance id, but no key.
-      const bool is_old_copy = !previous_inode && !previous->cluster.instance_id.empty();
-      if ((has_new_path && !is_moved) || is_old_copy) {
-        TICKARENA_RETURN_IF_ERROR(add_signing_key());
+      // A move has no original, so it uses none of the few keys that a cluster can have. Release
+      // 0.4.0 recorded no inode, so its moves count as copies, and it gave a copy no key.
+      const bool is_copy =
+          previous_inode
+              ? *previous_inode != inode_ || (has_new_path && fs::exists(previous_root, error))
+              : has_new_path || !previous->cluster.instance_id.empty();
+      if (const Result<void> added = is_copy ? add_signing_key() : Result<void>{}; !added) {
+        if (has_new_path || added.error().code != ErrorCode::kInvalidArgument) {
+          return added;
+        }
+        // Some file systems assign new inode numbers at each mount, which must not prevent a start.
+        spdlog::warn("{}", added.error().message);
       }
-      instance_id_ =
-          has_new_path ? generate_token_key().substr(0, 16) : previous->cluster.instance_id;
+      instance_id_ = has_new_path || is_copy ? generate_token_key().substr(0, 16)
+                                             : previous->cluster.instance_id;
     }
     return {};
   }
