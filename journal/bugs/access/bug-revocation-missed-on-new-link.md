@@ -13,7 +13,7 @@ were checked only before their wait for a leader, and commands only in a sweep.
 sequencers. Every read is checked again at its response and for each streamed part, a creation after its ticket, a session when its
 leader arrives, and each command. Every change by an admin first has the controller confirm the map.
 
-**Cost.** An offer grows by about 30 B per revoked subject. Each command takes one more lock and lookup. A restore's requests, and a link from
-`POST /v1/tokens`, take a round trip to the controller and fail while it has no leader.
+**Cost.** An offer grows by about 30 B per revoked subject. Each command takes one more lock and lookup. A restore's requests
+take a round trip to the controller and fail while it has no leader.
 
 **Test.** `RevocationPaths`, the simulation's schedule `resize`, and `revoke_during_pause` of the independent check.

@@ -200,8 +200,15 @@ void HttpApi::handle_request(StreamId stream_id, HttpRequest request, ApiCall::R
   }
   call->request = std::move(request);
   call->respond = std::move(respond);
+  const std::optional<ArenaId> link_arena_id =
+      call->route->path == "/v1/tokens" ? endpoints_.tokens.find_link_arena_id(call->request)
+                                        : std::nullopt;
   if (const Result<void> leased = lease_call(*call); !leased) {
     call->respond(tl::unexpected(leased.error()));
+  } else if (link_arena_id) {
+    // As for any link, the answer of the arena's leader brings the revocations.
+    call->arena_id = *link_arena_id;
+    load_arena(call);
   } else if (call->route->role == Role::kAdmin && call->route->method != "GET") {
     // These changes involve no earlier answer of a leader, which would have brought revocations.
     endpoints_.controller.confirm_map([this, call](const Result<void>& confirmed) {

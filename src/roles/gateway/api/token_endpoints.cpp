@@ -5,6 +5,18 @@
 #include "simulation/formats/world_limits.hpp"
 
 namespace tickarena {
+namespace {
+
+bool is_link(const TokenClaims& claims) {
+  return claims.arena_id && claims.subject.empty();
+}
+
+}  // namespace
+
+std::optional<ArenaId> TokenEndpoints::find_link_arena_id(const HttpRequest& request) const {
+  const auto claims = api::parse_token_request(request.body, environment_.get_wall_time());
+  return claims && is_link(*claims) ? claims->arena_id : std::nullopt;
+}
 
 Result<void> TokenEndpoints::create_token(const CallPointer& call) {
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
@@ -17,14 +29,7 @@ Result<void> TokenEndpoints::create_token(const CallPointer& call) {
                       "new token would be refused; correct the clock, or use another subject",
                       claims->subject, claims->issued_at.time_since_epoch().count() - 1);
   }
-  if (claims->arena_id && claims->subject.empty()) {
-    call->arena_id = *claims->arena_id;
-    if (const PartitionId partition_id = get_partition_id(call->arena_id);
-        cluster_.find_partition(partition_id) == nullptr) {
-      cluster_.explain_unknown_partition(
-          partition_id, fmt::format("arena_id={} does not exist", call->arena_id), call->respond);
-      return {};
-    }
+  if (is_link(*claims)) {
     return access_.store_link(call, *claims, world::kRoverCountMax);
   }
   const Result<std::string> token = authority_.sign_token(*claims);

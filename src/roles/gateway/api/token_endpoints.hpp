@@ -18,6 +18,8 @@ class TokenEndpoints {
         access_(access),
         controller_(controller) {}
 
+  /// Returns the arena of a `request` for create_token() that asks for a link.
+  [[nodiscard]] std::optional<ArenaId> find_link_arena_id(const HttpRequest& request) const;
   Result<void> create_token(const CallPointer& call);
   Result<void> revoke_subject(const CallPointer& call);
   Result<void> list_revocations(const CallPointer& call);
