@@ -25,9 +25,10 @@ constexpr size_t kNoLinkChecksPerProbe = 5;
 constexpr size_t kFastRoundCount = 4;
 constexpr size_t kRelaysPerProbeRound = 2;
 /// The back-off starts at the minimum and doubles with each tunnel, until none has opened for
-/// kBackoffDuration. With the maximum, a tunnel still opens before the silent link times out.
+/// kBackoffDuration. With the maximum, a tunnel opens about 0.2 s after the silent link stops being
+/// responsive. A router holds its frames in between.
 constexpr size_t kBackoffCheckCountMin = 4;
-constexpr size_t kBackoffCheckCountMax = 16;
+constexpr size_t kBackoffCheckCountMax = 8;
 constexpr Duration kBackoffDuration = 60s;
 
 }  // namespace

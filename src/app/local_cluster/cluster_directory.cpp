@@ -231,10 +231,9 @@ class DirectoryBuilder {
       const Result<std::string> previous_inode = read_text_file(root_ / "inode", kKeyBytesMax);
       // A move has no original, so it uses none of the few keys that a cluster can have. Release
       // 0.4.0 recorded no inode, so its moves count as copies, and it gave a copy no key.
-      const bool is_copy =
-          previous_inode
-              ? *previous_inode != inode_ || (has_new_path && fs::exists(previous_root, error))
-              : has_new_path || !previous->cluster.instance_id.empty();
+      const bool is_copy = previous_inode ? *previous_inode != inode_ ||
+                                                (has_new_path && fs::exists(previous_root, error))
+                                          : has_new_path || !previous->cluster.instance_id.empty();
       if (const Result<void> added = is_copy ? add_signing_key() : Result<void>{}; !added) {
         if (has_new_path || added.error().code != ErrorCode::kInvalidArgument) {
           return added;

@@ -156,7 +156,7 @@ TEST_P(RevocationPaths, LinkThatIsBeingStoredIsNotSigned) {
   const PartitionId partition_id = get_partition_id(test_.arena_ids[0]);
   const Bytes body = fmt::format(R"({{"role": "teacher", "arena_id": {}}})", test_.arena_ids[0]);
   dst::SimulatedNode* gateway = gateways_[1];
-  // The controller's leader confirms the request at once, and the arena's leader answers late.
+  // The arena's leader answers after the revocation.
   Nodes members;
   for (const uint32_t node_id :
        gateway->node->get_cluster().find_partition(partition_id)->desired_node_ids()) {
@@ -176,6 +176,20 @@ TEST_P(RevocationPaths, LinkThatIsBeingStoredIsNotSigned) {
   }
   test_.run_until([&] { return response->has_value(); });
   EXPECT_EQ(response->value().status, 401) << response->value().body;
+}
+
+TEST_P(RevocationPaths, OnlyALinkIsIssuedWithoutTheController) {
+  for (dst::SimulatedNode* host : hosts_) {
+    host->machine->set_paused(true);
+  }
+  test_.simulation.run_for(3s);
+  const auto request_token = [&](std::string_view subject_field) {
+    const Bytes body = fmt::format(R"({{"role": "student", "arena_id": {}{}}})", test_.arena_ids[0],
+                                   subject_field);
+    return send_admin_request({"POST", "/v1/tokens", {}, body}).status;
+  };
+  EXPECT_EQ(request_token(""), 201);
+  EXPECT_EQ(request_token(R"(, "subject": "grace")"), 503);
 }
 
 TEST_P(RevocationPaths, PauseCountsAsTimeWithoutASequencer) {
@@ -283,6 +297,27 @@ TEST_P(RevokedStudent, GetsFramesForAtMostASecondAfterACut) {
   EXPECT_LE(student_.updates.back().header.tick.value, cut_tick.value + kTicksPerSecond);
   set_cut({router_}, sequencers_, false);
   test_.run_until([&] { return student_.update_times.back() > cut_time + 5s; });
+}
+
+TEST_P(RevokedStudent, KeepsItsViewWhileThePathToTheLeaderFlaps) {
+  const NodeId leader_id =
+      router_->node->get_cluster().find_leader(get_partition_id(test_.arena_ids[0])).value();
+  const Nodes leader{sequencers_.at(leader_id.value - 1)};
+  const size_t first_index = student_.update_times.size();
+  // Each tunnel doubles the delay of the next one.
+  for (int count = 0; count < 8; ++count) {
+    test_.set_blocked(leader, {router_});
+    test_.simulation.run_for(3s);
+    test_.set_blocked(leader, {router_}, false);
+    test_.simulation.run_for(6130ms);
+  }
+  std::vector<Instant> times = student_.update_times;
+  times.push_back(test_.simulation.get_time());
+  Duration longest_gap{};
+  for (size_t index = first_index; index < times.size(); ++index) {
+    longest_gap = std::max(longest_gap, times[index] - times[index - 1]);
+  }
+  EXPECT_LT(longest_gap / 1ms, 400);
 }
 
 /// The members of the arena's partition, none of which hosts the controller, lose the other
