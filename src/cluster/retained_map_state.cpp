@@ -52,7 +52,12 @@ void RetainedMapState::drop_saved_state(const pb::ClusterMap& map) {
 
 void RetainedMapState::add_to_report(pb::NodeReport& report) const {
   report.mutable_keys()->MergeFrom(keys_.serialize());
+  const int first_index = report.revocations_size();
   write_revocations(revocations_, *report.mutable_revocations());
+  // They were stored once, so the limit for new revocations does not apply.
+  for (int index = first_index; index < report.revocations_size(); ++index) {
+    report.mutable_revocations(index)->set_is_restored(true);
+  }
   for (const auto& [partition_id, plan] : plans_) {
     *report.add_recovery_plans() = plan;
   }

@@ -125,6 +125,8 @@ void RevocationObserver::add_load(pb::NodeReport& report) {
     pb::SubjectRevocation& revocation = *report.add_revocations();
     revocation.set_subject(subject);
     revocation.set_revoked_at_unix_s(unix_s);
+    // It was stored once, so the limit for new revocations does not apply.
+    revocation.set_is_restored(true);
   }
   if (!unsaved_keys_.entries().empty()) {
     report.mutable_keys()->MergeFrom(unsaved_keys_);

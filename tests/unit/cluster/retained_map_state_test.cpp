@@ -24,6 +24,7 @@ TEST(RetainedMapState, IsReportedUntilAMapHasIt) {
   EXPECT_EQ(report.last_partition_id(), 2);
   EXPECT_EQ(report.recovery_plans().at(0).generation(), 7);
   EXPECT_EQ(report.revocations().at(0).revoked_at_unix_s(), 100);
+  EXPECT_TRUE(report.revocations().at(0).is_restored());
   EXPECT_EQ(KeyRegistry(report.keys()).get_state(5), KeyState::kDeleted);
 
   state.drop_saved_state(map);

@@ -380,6 +380,46 @@ TEST_P(SplitNetwork, UnconfirmedRevocationHoldsBeyondTheSplit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(list_links(token), 200), "list_links");
 }
 
+TEST(RevocationRecovery, NodesReturnMoreThanTheLimitOfNewRevocations) {
+  constexpr int kBatchSize = 50;
+  constexpr int kRevocationCount = 4'200;
+  ClassroomCluster test(1, {}, 0);
+  const Nodes sequencers = test.cluster.select_nodes(NodeRole::kSequencer);
+  const dst::SimulatedNode& gateway = *test.cluster.select_nodes(NodeRole::kGateway).front();
+  const std::string token = test.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+  test.simulation.run_for(5s);
+  sequencers[2]->machine->kill_process();
+  test.simulation.run_for(5s);
+  const auto get_map = [&]() -> const pb::ClusterMap& {
+    return gateway.node->get_cluster().get_map();
+  };
+  for (int count = 1; count <= kRevocationCount; ++count) {
+    const auto response =
+        test.start_request(gateway, token,
+                           {"POST",
+                            "/v1/revocations?is_restored=true",
+                            {},
+                            fmt::format(R"({{"subject": "teacher-{}", "revoked_at": 1}})", count)});
+    if (count % kBatchSize == 0) {
+      test.run_until([&] { return response->has_value(); });
+      ASSERT_EQ((*response)->status, 201) << (*response)->body;
+      test.run_until([&] { return get_map().revocations_size() == count; });
+    }
+  }
+  const uint64_t term = get_map().term();
+  for (const dst::SimulatedNode* lost_node : {sequencers[0], sequencers[1]}) {
+    lost_node->machine->kill_process();
+    lost_node->machine->get_disk().restore_image(DiskImage{});
+  }
+  test.cluster.start_all_nodes();
+  test.simulation.run_for(10s);
+  ASSERT_TRUE(sequencers[2]->node->find_log_host()->force_recovery(kControllerPartitionId,
+                                                                   /*is_dry_run=*/false));
+  test.run_until([&] { return get_map().term() > term; });
+  test.simulation.run_for(5s);
+  EXPECT_EQ(get_map().revocations_size(), kRevocationCount);
+}
+
 std::string name_parameters(const testing::TestParamInfo<std::tuple<bool, bool>>& info) {
   return fmt::format("{}{}", std::get<0>(info.param) ? "Sparse" : "Dense",
                      std::get<1>(info.param) ? "Key" : "Subject");
