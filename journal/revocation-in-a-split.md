@@ -21,9 +21,11 @@ or format changes. Otherwise the answer after 5 s is 504, which says that the ch
 they are reached. The revocations of a restore do not wait: its arenas are written afterwards, through leaders that the same gateway reaches.
 
 **Cost.** Dead nodes look like a far side. If a partition has lost its majority and a gateway or router is down too, revocations take effect but get 504.
+A partition whose members no leader has reported counts as such a majority.
 
 **What remains.**
 
 - After a 504, the far side serves the subject until the split ends or an operator stops those nodes. `SplitNetwork.UnconfirmedRevocationHoldsBeyondTheSplit` is an expected failure.
 - No node stores its map. If the node whose confirmation counted restarts, and then reaches only the far side, it takes that side's map. This needs a second change of the
   network during the split, and was not tested. Closing it needs the third option.
+- The controller removes a node from its map after an hour without a report. A far gateway then no longer prevents the 201. This is read from the code, and was not tested.

@@ -27,6 +27,16 @@ Result<void> check_revocation_confirmed(const pb::ClusterMap& map,
     return {};
   }
   for (const pb::PartitionEntry& partition : map.partitions()) {
+    // Only a leader reports the members, and the controller does not store them. The desired nodes
+    // may be replacements for unreachable members.
+    if (partition.load().member_node_ids().empty()) {
+      return make_error(
+          ErrorCode::kTimeout,
+          "the change is stored, but not confirmed by node_id={} and the members of "
+          "partition_id={}, which no leader has reported; if they run beyond a network split, they "
+          "accept the tokens until it ends or they are stopped",
+          client_node->description().node_id(), partition.partition_id());
+    }
     // The members include learners, so any of them may vote by now.
     std::set<uint32_t> node_ids(partition.desired_node_ids().begin(),
                                 partition.desired_node_ids().end());

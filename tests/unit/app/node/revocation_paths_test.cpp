@@ -367,6 +367,33 @@ TEST_P(SplitNetwork, RevocationIsConfirmedOnlyOnceNoNodeCanServeTheSubject) {
   EXPECT_EQ(list_links(token), 401);
 }
 
+TEST_P(SplitNetwork, RevocationIsNotConfirmedWhileTheMembersAreUnknown) {
+  const std::string token = sign_token(Role::kAdmin);
+  split_network({gateways_[1]});
+  for (dst::SimulatedNode* host : hosts_) {
+    host->machine->kill_process();
+  }
+  test_.cluster.start_all_nodes();
+  // The controller plans other members for the partition, and no leader reports the real ones.
+  const auto is_near_node = [&](uint32_t node_id) {
+    return std::ranges::count(near_nodes_, sequencers_.at(node_id - 1)) > 0;
+  };
+  test_.run_until(
+      [&] {
+        const pb::ClusterMap& map = gateways_[0]->node->get_cluster().get_map();
+        return std::ranges::all_of(map.partitions(), [&](const pb::PartitionEntry& partition) {
+          return std::ranges::count_if(partition.desired_node_ids(), is_near_node) >= 2;
+        });
+      },
+      5min);
+  const HttpResponse response = revoke_subject();
+  EXPECT_EQ(response.status, 504);
+  EXPECT_THAT(response.body, testing::HasSubstr("not confirmed"));
+  set_cut(far_nodes_, near_nodes_, false);
+  EXPECT_EQ(revoke_subject().status, 201);
+  EXPECT_EQ(list_links(token), 401);
+}
+
 TEST_P(SplitNetwork, RevocationIsConfirmedIfAllGatewaysAndRoutersHaveIt) {
   split_network({});
   EXPECT_EQ(revoke_subject().status, 201);
