@@ -14,6 +14,8 @@ constexpr Duration kContactCheckInterval = 250ms;
 /// A sequencer sends its map on each new link. If no newer one arrives in this time, as while the
 /// controller is down, the node's own map is the newest that it can get.
 constexpr Duration kMapTimeout = 1s;
+/// After a pause of this length, running peers have closed even their idle links to this node.
+constexpr Duration kPauseDurationMin = 6s;
 
 }  // namespace
 
@@ -31,6 +33,9 @@ RevocationObserver::RevocationObserver(Environment& environment, PeerNetwork& ne
 void RevocationObserver::on_map_changed() {
   merge_map();
   if (detect_isolation(environment_.get_time())) {
+    if (!is_isolated_) {
+      publish_revocations();
+    }
     return;
   }
   has_received_map_ = true;
@@ -134,16 +139,22 @@ void RevocationObserver::add_load(pb::NodeReport& report) {
 }
 
 bool RevocationObserver::detect_isolation(Instant now) {
-  if (is_isolated_ || !has_received_map_ || now - last_contact_time_ < kIsolationTimeout) {
+  const bool has_timed_out = now - last_contact_time_ >= kIsolationTimeout;
+  const bool was_paused = now - next_check_time_ >= kPauseDurationMin;
+  if (is_isolated_ || !has_received_map_ || !(has_timed_out || was_paused)) {
     return false;
   }
-  is_isolated_ = true;
-  last_outage_time_ = now;
+  next_check_time_ = now + kContactCheckInterval;
   const std::set<NodeId> sequencer_ids = cluster_.get_sequencer_ids();
-  const std::string cause = fmt::format("the node has reached none of the sequencers [{}] for {} s",
-                                        fmt::join(sequencer_ids, ", "), kIsolationTimeout.count());
-  spdlog::warn("{}; it accepts no token until it reaches one", cause);
-  authority_.require_revocations(cause);
+  if (has_timed_out) {
+    is_isolated_ = true;
+    last_outage_time_ = now;
+    const std::string cause =
+        fmt::format("the node has reached none of the sequencers [{}] for {} s",
+                    fmt::join(sequencer_ids, ", "), kIsolationTimeout.count());
+    spdlog::warn("{}; it accepts no token until it reaches one", cause);
+    authority_.require_revocations(cause);
+  }
   // After a pause these links still count as responsive, and hold outdated maps.
   for (const NodeId node_id : sequencer_ids) {
     network_.reset_link(node_id);

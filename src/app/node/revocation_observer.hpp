@@ -35,8 +35,8 @@ class RevocationObserver final : private ClusterObserver, private Poller {
   void merge_access_state(const SubjectRevocations& revocations, const pb::KeyRegistry& keys);
   void merge_map();
   void publish_revocations();
-  /// Returns true if kIsolationTimeout has just ended. Call it before any contact is recorded, so
-  /// that a pause of the process counts too.
+  /// Resets the links to the sequencers and returns true if kIsolationTimeout or a long pause of
+  /// the process has just ended. Call it before any contact is recorded, so that the pause counts.
   bool detect_isolation(Instant now);
 
   Environment& environment_;

@@ -63,6 +63,25 @@ TEST_F(Isolation, ControllerOutageSuspendsNothingAndOneSequencerEndsASuspension)
   EXPECT_EQ(count_accepting_nodes(), 4);
 }
 
+TEST_F(Isolation, PauseBelowTheTimeoutDoesNotRestartIt) {
+  const ClassroomCluster::Nodes gateways = test_.cluster.select_nodes(NodeRole::kGateway);
+  for (const dst::SimulatedNode* gateway : gateways) {
+    gateway->machine->set_paused(true);
+  }
+  // Maps from before the cut wait in the socket buffers.
+  test_.simulation.run_for(1s);
+  test_.set_blocked(sequencers_, {gateways[0]});
+  test_.set_blocked({gateways[0]}, sequencers_);
+  test_.simulation.run_for(kTimeout - 10s);
+  for (const dst::SimulatedNode* gateway : gateways) {
+    gateway->machine->set_paused(false);
+  }
+  test_.simulation.run_for(5s);
+  EXPECT_EQ(count_accepting_nodes(), 4);
+  test_.simulation.run_for(7s);
+  EXPECT_EQ(count_accepting_nodes(), 3);
+}
+
 TEST_F(Isolation, GatewayThatIsCutFromRunningSequencersAdvisesNoForcedRecovery) {
   dst::SimulatedNode* gateway = test_.cluster.select_nodes(NodeRole::kGateway).front();
   test_.set_blocked(sequencers_, {gateway});
