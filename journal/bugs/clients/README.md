@@ -53,6 +53,7 @@ The client core and the SDKs.
 - [A drive on open ground returns false in a side view (open)](bug-side-view-drive-reports-blocked.md)
 - [A slow downlink made the SDKs refuse a third of their commands](bug-slow-link-refuses-commands.md)
 - [A client's doubled timeouts lasted through a healthy connection](bug-timeout-backoff-never-expires.md)
+- [A turn miscounts its revolutions after a snapshot (open)](bug-turn-miscounts-after-snapshot.md)
 - [After a failed seek, a TypeScript replay named the wrong tick](bug-typescript-failed-seek.md)
 - [Both SDKs said `unavailable` for a request that took effect](bug-unavailable-after-change.md)
 - [A declined correction or team change looked done](bug-unknown-result-reported-as-success.md)

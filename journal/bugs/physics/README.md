@@ -34,6 +34,7 @@ The stepper, the world and scenes.
 - [An inelastic impact added energy without any joint](bug-inelastic-impact-adds-energy.md)
 - [A wall of 4,200 boxes sank by 86%](bug-large-wall-collapses.md)
 - [A strong motor on a light hub missed its target](bug-light-hub.md)
+- [A struck linkage can end with a joint over 2 cm open (open)](bug-linkage-joint-stays-open.md)
 - [A swing with a loose load lost energy](bug-loaded-swing-loses-energy.md)
 - [Moving bodies pass through each other, or rebound from a pile](bug-moving-bodies-pass-through.md)
 - [A moving inelastic row rebounded on a damped floor](bug-moving-row-rebounds.md)

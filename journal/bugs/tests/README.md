@@ -4,6 +4,7 @@ Tests and documents.
 
 - [Contradictions in the documents, and a missing log line](bug-5.25-documents.md)
 - [Tests had been made less strict](bug-6-weakened-tests.md)
+- [`--router-url` does not pin the benchmark's viewers (open)](bug-benchmark-viewers-not-pinned.md)
 - [Two fuzzers did not check the memory that a server holds](bug-fuzzers-ignore-held-memory.md)
 - [The lesson's browser test failed now and then](bug-lesson-test-races-navigation.md)
 - [The restore check expected a revocation that followed the backup](bug-restore-test-expects-later-revocation.md)

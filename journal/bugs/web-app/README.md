@@ -23,12 +23,15 @@ The web app and its code panel.
 - [The web app copied a link that no longer worked](bug-dashboard-copies-dead-link.md)
 - [Students with one name read and overwrote each other's programs](bug-drafts-shared-by-name.md)
 - [The page stated what it did not know](bug-false-statements.md)
+- [A finished round's CSV says `playing` (open)](bug-finished-round-says-playing.md)
 - [A fork's plot followed the wrong body through a reset](bug-fork-plot-follows-wrong-body.md)
 - [Keys meant for a dialog or an editor drove the rover, and one key had two effects](bug-keys-act-twice.md)
 - [A page stayed closed after a key rotation or a restore](bug-lead-page-stays-closed.md)
 - [A replay from before the retained history got 400](bug-lead-replay-before-first-tick.md)
 - [A login page confirmed a revocation](bug-login-page-confirms-request.md)
 - [A lesson overwrote the previous lesson's program](bug-one-draft-per-name.md)
+- [Practice does not repeat itself (open)](bug-practice-does-not-repeat.md)
+- [Some valid programs differ in the page from the SDKs (open)](bug-programs-differ-from-sdks.md)
 - [The Push tool made light bodies oscillate](bug-push-oscillates.md)
 - [Python in the page skipped actions and printed "Finished."](bug-python-skips-waits.md)
 - [The Results dialog credited the wrong team, counted a correction twice, and went stale](bug-results-dialog-miscounts.md)
