@@ -232,7 +232,7 @@ class MissedRotationTest(RotationTest):
 
 
 class RestoredDeletionTest(RotationTest):
-    def check_restore(self, outdated_index):
+    def check_restore(self, outdated_index, starts_first=False):
         """One host keeps the deleted key, as the first of its file, while all data is lost."""
         outdated_id = GATEWAYS[outdated_index]
         current_ids = [node_id for node_id in GATEWAYS if node_id != outdated_id]
@@ -246,6 +246,17 @@ class RestoredDeletionTest(RotationTest):
         self.run_command("backup", self.directory / "backup").check_returncode()
         self.kill_nodes(list(self.processes))
         shutil.rmtree(self.directory / "state")
+        # A new cluster enables the keys of the nodes that report first.
+        first_id = outdated_id if starts_first else current_ids[0]
+        for node_id in [*SEQUENCERS, first_id]:
+            self.start_node(node_id)
+        self.wait_for_acceptance(first_id)
+        if starts_first:
+            result = self.run_command("restore", self.directory / "backup")
+            self.assertEqual(result.returncode, 1)
+            self.assertIn("tickarena key delete", result.stderr)
+            self.change_key("delete", self.old_key).check_returncode()
+            self.connection_options = ["--config", self.config_files[current_ids[0]]]
         self.start_cluster()
         result = self.run_command("restore", self.directory / "backup")
         self.assertEqual(result.returncode, 0, result.stderr)
@@ -259,6 +270,9 @@ class RestoredDeletionTest(RotationTest):
 
     def test_last_host_that_missed_a_deletion_refuses_the_key_after_a_restore(self):
         self.check_restore(outdated_index=2)
+
+    def test_restore_stops_if_the_host_that_missed_a_deletion_started_first(self):
+        self.check_restore(outdated_index=2, starts_first=True)
 
 
 class LocalClusterTest(DeploymentTest):

@@ -7,6 +7,7 @@ Tests and documents.
 - [`--router-url` does not pin the benchmark's viewers (open)](bug-benchmark-viewers-not-pinned.md)
 - [Two fuzzers did not check the memory that a server holds](bug-fuzzers-ignore-held-memory.md)
 - [The lesson's browser test failed now and then](bug-lesson-test-races-navigation.md)
+- [A test of deleted keys depended on the order in which nodes report](bug-restore-test-depends-on-start-order.md)
 - [The restore check expected a revocation that followed the backup](bug-restore-test-expects-later-revocation.md)
 - [The simulation's timeout ended runs that made progress](bug-simulation-timeout.md)
 - [Two test clusters could draw the same subnet](bug-test-clusters-share-subnet.md)
