@@ -26,13 +26,15 @@ export function useClusterAndBrowser() {
 }
 
 /** Returns a profile whose pages draw 4 frames per second, since a test machine has no GPU. */
-export async function createContext(browser, options = {}) {
+export async function createContext(browser, { limitsFrameRate = true, ...options } = {}) {
   const context = await browser.newContext({ viewport: { width: 1280, height: 720 }, ...options });
   context.setDefaultTimeout(TIMEOUT_MS);
-  await context.addInitScript(() => {
-    const requestFrame = requestAnimationFrame;
-    window.requestAnimationFrame = (callback) => setTimeout(() => requestFrame(callback), 250);
-  });
+  if (limitsFrameRate) {
+    await context.addInitScript(() => {
+      const requestFrame = requestAnimationFrame;
+      window.requestAnimationFrame = (callback) => setTimeout(() => requestFrame(callback), 250);
+    });
+  }
   return context;
 }
 

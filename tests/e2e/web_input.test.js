@@ -7,16 +7,17 @@ import {
   joinInBrowser,
   openWithButton,
   useClusterAndBrowser,
+  waitForFrame,
   waitForStatus,
   waitForText,
 } from "./browser.js";
 
 const fixture = useClusterAndBrowser();
 
-async function openTeacherPage(t) {
+async function openTeacherPage(t, options) {
   const bodies = [-1, 1].map((x) => ({ size: [2, 2], position: [x, 0] }));
   const links = await fixture.cluster.createArena({ kind: "empty", bodies });
-  const [page] = await joinInBrowser(t, fixture.browser, [links.teacher]);
+  const [page] = await joinInBrowser(t, fixture.browser, [links.teacher], options);
   return { arenaId: links.id, page };
 }
 
@@ -47,7 +48,8 @@ test("arrow keys in a menu neither choose an option nor drive", async (t) => {
 });
 
 test("a recording can be discarded, and CSV takes the first click after a new range", async (t) => {
-  const { arenaId, page } = await openTeacherPage(t);
+  // Each frame fills the plots' legends, whose height moves the button.
+  const { arenaId, page } = await openTeacherPage(t, { limitsFrameRate: false });
   await page.getByLabel("Experiment name").fill("Swing ");
   await clickButton(page, "Record");
   await clickButton(page, "Discard");
@@ -65,6 +67,7 @@ test("a recording can be discarded, and CSV takes the first click after a new ra
   await waitForText(replayPage, "Paused at");
   const button = replayPage.locator("#download-csv");
   await replayPage.getByLabel("To tick").fill(String(lastTick - 1));
+  await waitForFrame(replayPage);
   const box = await button.boundingBox();
   await replayPage.getByLabel("To tick").fill(String(firstTick - 1));
   await Promise.all([replayPage.waitForEvent("download"), button.click({ delay: 100 })]);
