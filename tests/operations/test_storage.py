@@ -126,6 +126,13 @@ class StorageTest(DeploymentTest):
             self.check_command(*self.make_save_command(arena_id))
         return arena_id
 
+    def count_logs_with(self, text):
+        return sum(text in self.read_log(node_id) for node_id in SEQUENCERS)
+
+    def list_degraded_node_ids(self):
+        nodes = self.run_json_command("status").get("nodes", [])
+        return [node["id"] for node in nodes if node["is_degraded"]]
+
     def test_deleting_an_arena_resumes_a_cluster_whose_disks_are_full(self):
         for node_id in SEQUENCERS:
             directory = self.get_data_directory(node_id)
@@ -146,11 +153,14 @@ class StorageTest(DeploymentTest):
             with self.assertRaises(OSError):
                 (disk / "filler").write_bytes(bytes(64 << 20))
         # The preallocated WAL segments still have room, which these checkpoints use up.
-        wait_until("a failed save", lambda: self.get_failure(*self.make_save_command(large_id)))
         wait_until(
-            "full disks",
-            lambda: all("The disk is full" in self.read_log(node_id) for node_id in SEQUENCERS),
+            "a refused save",
+            lambda: "free disk space" in self.get_failure(*self.make_save_command(large_id)),
         )
+        wait_until("failed writes", lambda: self.count_logs_with("No space left on device") == 3)
+        # Writes stop once a majority uses its WAL reserve. The third WAL may stay above its own.
+        wait_until("two WAL reserves in use", lambda: self.count_logs_with("The disk is full") >= 2)
+        wait_until("degraded sequencers", lambda: self.list_degraded_node_ids() == SEQUENCERS)
         wait_until("a refusal", lambda: "free disk space" in self.get_failure(*creation))
 
         self.check_command("arena", "delete", large_id, "--delete-experiments")
