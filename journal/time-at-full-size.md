@@ -44,3 +44,11 @@ Of all 780 cores, with generators and tunnels, 121 computed, 190 were in the ker
 
 So the machines mostly wait, for the few that lose CPU time, and the control loops answer that noise with evictions, moves and elections that do not settle. Coordination comes
 first: mask slow nodes instead of moving their work. The routers' writes are the largest cost.
+
+## Questions for further runs, written before them
+
+`noisy_hosts.json` reproduces these ages on one machine (p99 of 40 ms when committed, 55 when received and 78 when written), but its stalls are a model.
+
+1. At half the size, the smallest with over 64 nodes and shared hardware: where are the untraced 20 to 45 ms, by command, and what do five members change?
+   Which host, the student's or the leader's, decides a slow command? What do the routers' 69 cores in the kernel do?
+2. At full size, on one cluster: what do this round's changes gain, and what breaks first above the full load?

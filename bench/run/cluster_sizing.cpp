@@ -103,6 +103,21 @@ Result<ClusterLayout> choose_cluster_layout(const Workload& workload,
       }
     };
   }
+  if (const std::optional<NoisyHosts>& hosts = workload.noisy_hosts) {
+    cluster.sequencer_count = hosts->sequencer_count;
+    cluster.simulator_count = hosts->simulator_count;
+    cluster.router_count = std::max(cluster.router_count, hosts->router_count);
+    // One zone per node leaves every choice of members and replicas open, as without zones.
+    cluster.zone_count =
+        std::max({cluster.sequencer_count, cluster.simulator_count, cluster.router_count});
+    cluster.customize_config = [customize_config = std::move(cluster.customize_config),
+                                factor = hosts->replication_factor](NodeConfig& config) {
+      config.cluster.replication_factor = factor;
+      if (customize_config) {
+        customize_config(config);
+      }
+    };
+  }
   return layout;
 }
 

@@ -16,6 +16,7 @@
 #include "bench/network_namespace.hpp"
 #include "bench/resource_trend.hpp"
 #include "bench/stage_monitor.hpp"
+#include "bench/stall_injector.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -40,8 +41,8 @@ Result<WorkloadFile> load_workload(const fs::path& path, bool is_cluster_local) 
   TICKARENA_RETURN_IF_ERROR(text);
   Result<Workload> workload = parse_workload(*text);
   TICKARENA_RETURN_IF_ERROR(workload);
-  if (!is_cluster_local && workload->has_links()) {
-    return make_error(ErrorCode::kInvalidArgument, "a group with link needs a local cluster");
+  if (!is_cluster_local && (workload->has_links() || workload->noisy_hosts)) {
+    return make_error(ErrorCode::kInvalidArgument, "link and noisy_hosts need a local cluster");
   }
   if (!is_cluster_local && !workload->faults.empty()) {
     spdlog::warn("faults are not injected into an existing cluster; cause them on schedule");
@@ -168,6 +169,7 @@ class BenchmarkRun {
     StageMonitor stages(environment, plan.workload, *cluster_, clock);
     const ResourceTrend trend(plan.workload, *cluster_, clock);
     const FaultInjector injector(plan, *cluster_, directory_, monitor, api, clock);
+    const StallInjector stalls(plan.workload, *cluster_, clock);
     TICKARENA_RETURN_IF_ERROR(await_generators(**runtime, *generators));
     // The generators can finish before the timers at the end of the load have run.
     bool has_load_ended = false;

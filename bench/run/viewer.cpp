@@ -147,6 +147,11 @@ void Viewer::create_client(JoinResponse join) {
   const std::vector<std::string>& pinned_urls = context_.shard.router_urls;
   if (!pinned_urls.empty()) {
     join.router_urls = pinned_urls;
+    for (std::string& url : join.router_urls) {
+      if (url.find("pinned=") == std::string::npos) {
+        url += url.find('?') == std::string::npos ? "?pinned=true" : "&pinned=true";
+      }
+    }
     // Keeps an arena on one router, as the cluster would.
     const size_t first_index = context_.record.arena_index() % join.router_urls.size();
     std::ranges::rotate(join.router_urls, join.router_urls.begin() + std::ptrdiff_t(first_index));

@@ -305,8 +305,20 @@ Fault parse_fault(const Field& field, const Workload& workload) {
   return fault;
 }
 
+NoisyHosts parse_noisy_hosts(const Field& field) {
+  field.check_keys(
+      {"sequencers", "simulators", "routers", "replication_factor", "stall_share_max", "stall_ms"});
+  return {.sequencer_count = field["sequencers"].get_count(3),
+          .simulator_count = field["simulators"].get_count(3),
+          .router_count = field["routers"].get_count(2),
+          .replication_factor = field["replication_factor"].get_count(3),
+          .stall_share_max = field["stall_share_max"].get_number(0.9),
+          .mean_stall = to_duration(field["stall_ms"].get_number(10'000, 1) / 1000)};
+}
+
 Workload parse_root(const Field& root) {
-  root.check_keys({"name", "seed", "duration_s", "warmup_s", "arena_groups", "faults"});
+  root.check_keys(
+      {"name", "seed", "duration_s", "warmup_s", "arena_groups", "faults", "noisy_hosts"});
   Workload workload{.name = root["name"].get_string(),
                     .seed = root["seed"].get_seed(),
                     .duration = root["duration_s"].get_duration(to_duration(kSecondsMax), 100ms)};
@@ -321,6 +333,15 @@ Workload parse_root(const Field& root) {
   if (const auto faults = root.find_field("faults")) {
     for (const Field& fault : faults->get_elements()) {
       workload.faults.push_back(parse_fault(fault, workload));
+    }
+  }
+  if (const auto noisy_hosts = root.find_field("noisy_hosts")) {
+    workload.noisy_hosts = parse_noisy_hosts(*noisy_hosts);
+    for (const Fault& fault : workload.faults) {
+      if (fault.action == FaultAction::kPause || fault.action == FaultAction::kSlow) {
+        noisy_hosts->reject(
+            "absent with action=pause or slow, which the end of a stall would undo");
+      }
     }
   }
   return workload;

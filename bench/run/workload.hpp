@@ -101,6 +101,18 @@ struct Fault {
   }
 };
 
+/// A local cluster whose nodes lose CPU time unevenly, like virtual machines on shared hardware.
+struct NoisyHosts {
+  uint32_t sequencer_count = 0;
+  uint32_t simulator_count = 0;
+  uint32_t router_count = 0;
+  uint32_t replication_factor = 0;
+  /// The node at position r (from 1) in its role is stopped for `stall_share_max / r` of the time.
+  double stall_share_max = 0;
+  /// Stalls have exponentially distributed lengths.
+  Duration mean_stall{};
+};
+
 struct Workload {
   std::string name;
   uint64_t seed = 0;
@@ -109,6 +121,7 @@ struct Workload {
   std::vector<ArenaGroup> groups;
   std::vector<ArenaLoad> arenas;
   std::vector<Fault> faults;
+  std::optional<NoisyHosts> noisy_hosts;
 
   [[nodiscard]] const ArenaGroup& get_group(size_t arena_index) const {
     return groups[arenas[arena_index].group_index];

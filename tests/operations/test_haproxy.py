@@ -266,7 +266,7 @@ class HaproxyTest(DeploymentTest):
             capture_output=True,
         )
         # The clients know only router 201, so only a redirect brings one to another router.
-        router_url = self.client_url.replace("https", "wss") + "/router-201/v1/view"
+        router_url = self.client_url.replace("https", "wss") + "/router-201/v1/view?pinned=false"
         self.start_process(
             "class",
             [BENCHMARK, "generate", plan_file, "--host-index", "0", "--router-url", router_url]

@@ -4,7 +4,6 @@ import asyncio
 import json
 import subprocess
 import time
-import unittest
 from pathlib import Path
 
 from fixture import BINARY, ClusterTest
@@ -14,9 +13,7 @@ TIMEOUT_S = 30
 
 
 class BenchmarkRouterUrlTest(ClusterTest):
-    @unittest.expectedFailure
     async def test_viewers_connect_as_pinned(self) -> None:
-        """A known issue: the generator uses each URL as it is given."""
         directory, api = self.cluster.directory, self.cluster.api
         scene = {"kind": "empty", "bodies": 0}
         group = {"name": "g", "count": 1, "scene": scene, "students": 1, "commands_per_s": 1}

@@ -4,8 +4,8 @@ Tests and documents.
 
 - [Contradictions in the documents, and a missing log line](bug-5.25-documents.md)
 - [Tests had been made less strict](bug-6-weakened-tests.md)
-- [`--router-url` does not pin the benchmark's viewers (open)](bug-benchmark-viewers-not-pinned.md)
 - [The test of full disks expected all three WALs to reach their reserve](bug-full-disk-test-expects-three-reserves.md)
+- [`--router-url` does not pin the benchmark's viewers](bug-benchmark-viewers-not-pinned.md)
 - [Two fuzzers did not check the memory that a server holds](bug-fuzzers-ignore-held-memory.md)
 - [The lesson's browser test failed now and then](bug-lesson-test-races-navigation.md)
 - [A test of deleted keys depended on the order in which nodes report](bug-restore-test-depends-on-start-order.md)

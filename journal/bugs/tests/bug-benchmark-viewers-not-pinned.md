@@ -1,7 +1,9 @@
-# `--router-url` does not pin the benchmark's viewers (open)
+# `--router-url` does not pin the benchmark's viewers
 
 **Found by** a run at full size, in which routers moved spectators across the tunnels between the hosts.
 
-**Cause.** The generator uses each URL as it is given. The manual now tells the user to append `?pinned=true`.
+**Cause.** The generator used each URL as it was given.
 
-**Expected failure.** `test_benchmark_router_url.py`.
+**Fix.** It appends `pinned=true` to a URL without that parameter. The HAProxy test, which needs redirects, passes `pinned=false`.
+
+**Test.** `test_benchmark_router_url.py`, which was an expected failure.

@@ -61,6 +61,18 @@ TEST(Workload, ErrorsNameTheKeyAndValue) {
   EXPECT_THAT(get_message("{"), HasSubstr("not valid JSON"));
 }
 
+TEST(Workload, NoisyHostsSetTheClusterSize) {
+  const Workload workload = load_workload("noisy_hosts.json");
+  const LocalClusterOptions cluster =
+      choose_cluster_layout(workload, {.cpus = {0, 1}, .open_file_limit = 20'000}, 0)->cluster;
+  EXPECT_EQ(cluster.sequencer_count, 7);
+  EXPECT_EQ(cluster.simulator_count, 5);
+  EXPECT_EQ(cluster.router_count, 4);
+  NodeConfig config;
+  cluster.customize_config(config);
+  EXPECT_EQ(config.cluster.replication_factor, 5);
+}
+
 TEST(Plan, EveryClientOfEveryWorkloadIsInOneShardUnderTheOpenFileLimit) {
   for (const auto& entry : std::filesystem::directory_iterator(TICKARENA_WORKLOAD_DIRECTORY)) {
     const Workload workload = load_workload(entry.path().filename());
