@@ -1,6 +1,7 @@
 """A cluster of real processes that keeps its history in MinIO."""
 
 import asyncio
+import json
 import os
 import random
 import shutil
@@ -289,6 +290,27 @@ class ObjectStoreTest(BackupClusterTest):
         await self.wait_for_problem("another endpoint or bucket")
         await self.configure_sequencers(self.store.format_configuration())
         await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}")
+
+    async def test_export_reports_a_loss_only_for_the_bucket_of_the_upload(self) -> None:
+        (arena_id,) = await self.create_arenas(1)
+        await self.wait_for_eviction(arena_id)
+        cluster = self.cluster
+        other_directory = cluster.directory / "other-store"
+        other_directory.mkdir()
+        other_store = self.enterContext(StoreServer(other_directory))
+        cluster.kill_nodes(cluster.sequencers)
+        for key in self.store.list_keys(arena_id):
+            self.store.send_signed_request("DELETE", key).check_returncode()
+        for store, expected_count in (other_store, 0), (self.store, 1):
+            self.write_configurations(cluster, store.format_configuration())
+            output_directory = cluster.directory / f"export-{expected_count}"
+            command = [BINARY, "log", "export", cluster.get_data_directory(1), output_directory]
+            command += ["--config", cluster.get_configuration_path(1), "--json"]
+            result = subprocess.run(command, capture_output=True, text=True)
+            self.assertEqual(result.returncode, 1)
+            self.assertEqual(len(json.loads(result.stdout)["losses"]), expected_count)
+            self.assertEqual("another endpoint or bucket" in result.stderr, expected_count == 0)
+        await self.start_cluster()
 
     async def test_loss_is_reported_once_a_new_endpoint_has_returned_another_object(self) -> None:
         arena_ids: list[int] = []

@@ -10,13 +10,28 @@ from store_server import StoreServer
 
 
 class ReleaseStoreTest(ReleaseDataTest):
-    async def test_evicted_arena_replays_and_wakes_and_keys_keep_their_states(self):
+    def extract_release_data(self):
         cluster, directory = self.cluster, self.cluster.directory
         with tarfile.open(REPOSITORY / "tests/releases/0.4.0/object_store.tar.xz") as archive:
             archive.extractall(directory)
         expected = json.loads((directory / "expected.json").read_text())
         cluster.token_key = (directory / "token.key").read_bytes().split()[0]
         cluster.api.admin_token = cluster.sign_token(role="admin", sub="checker")
+        return expected
+
+    async def test_sequencers_with_another_bucket_report_no_loss(self):
+        cluster, arena_id = self.cluster, self.extract_release_data()["arena_id"]
+        other_directory = cluster.directory / "other-store"
+        other_directory.mkdir()
+        add_store(cluster, self.enterContext(StoreServer(other_directory)))
+        await start_cluster(cluster)
+        _, output = await cluster.run_admin_command("arena", "show", arena_id)
+        self.assertEqual(output["error"]["code"], "unavailable", output)
+        self.assertIn("another endpoint or bucket", output["error"]["message"])
+
+    async def test_evicted_arena_replays_and_wakes_and_keys_keep_their_states(self):
+        cluster, directory = self.cluster, self.cluster.directory
+        expected = self.extract_release_data()
         add_store(cluster, self.enterContext(StoreServer(directory)))
         await start_cluster(cluster)
         run, arena_id = cluster.run_admin_command, expected["arena_id"]

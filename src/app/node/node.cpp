@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "base/store_ids.hpp"
 
 namespace tickarena {
 namespace {
@@ -30,8 +31,7 @@ std::vector<ControllerAddress> get_controller_addresses(const ClusterConfig& clu
 
 void set_offload_options(const NodeConfig& config, SequencerOptions& options) {
   OffloadOptions& offload = options.offload;
-  offload.store_id = fmt::format(
-      "{:016x}", hash_bytes(config.object_store.endpoint + "/" + config.object_store.bucket));
+  offload.store_id = compute_store_id(config.object_store.endpoint, config.object_store.bucket);
   offload.instance_digest = hash_bytes(config.cluster.get_qualified_id());
   offload.local_period = std::chrono::seconds(config.object_store.local_period_s);
   offload.deletion_delay = std::chrono::seconds(config.object_store.deletion_delay_s);

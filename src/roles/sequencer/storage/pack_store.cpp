@@ -24,20 +24,8 @@ constexpr size_t kReadAttemptCount = 3;
 constexpr Duration kReadRetryDelay = 400ms;
 constexpr Duration kProblemRetention = 60s;
 constexpr Duration kProblemLogInterval = 10s;
-/// Precedes the store id, and occurs nowhere else in a key.
-constexpr char kStoreIdSeparator = '.';
-
-/// Returns an empty string for a key without a store id, such as those of release 0.4.0.
-std::string parse_store_id(const std::string& key) {
-  const size_t index = key.find(kStoreIdSeparator);
-  return index == std::string::npos ? "" : key.substr(index + 1, key.find('/', index) - index - 1);
-}
 
 }  // namespace
-
-std::string PackStore::format_key_tag() const {
-  return store_id_.empty() ? "" : kStoreIdSeparator + store_id_;
-}
 
 void PackStore::read_blob(const StoredBlob& blob, ObjectStore::ReadCallback on_read) {
   const auto respond = [&](Result<Bytes> frame) {
@@ -133,7 +121,9 @@ void PackStore::attempt_read(const StoredBlob& blob) {
           frame->erase(0, prefix_bytes);
         }
         if (!frame && frame.error().code == ErrorCode::kNotFound) {
-          frame.error() = classify_absence(blob.range.key, frame.error());
+          const Result<void> loss = store_ids_.confirm_loss(blob.range.key);
+          frame.error() =
+              loss ? Error{ErrorCode::kCorruptData, frame.error().message} : loss.error();
         }
         if (!frame || digest == blob.digest) {
           finish_read(blob, std::move(frame));
@@ -155,17 +145,6 @@ void PackStore::attempt_read(const StoredBlob& blob) {
       });
 }
 
-Error PackStore::classify_absence(const std::string& key, const Error& error) const {
-  if (confirmed_store_ids_.contains(parse_store_id(key))) {
-    return {ErrorCode::kCorruptData, error.message};
-  }
-  return make_store_error(ErrorCode::kUnavailable,
-                          "{} was uploaded to another endpoint or bucket, and this one lacks it; "
-                          "compare the sequencers' [object_store] tables",
-                          key)
-      .value();
-}
-
 void PackStore::finish_read(const StoredBlob& blob, Result<Bytes> frame) {
   // The partition reports a lost blob.
   if (frame || frame.error().code != ErrorCode::kCorruptData) {
@@ -173,7 +152,7 @@ void PackStore::finish_read(const StoredBlob& blob, Result<Bytes> frame) {
   }
   if (frame) {
     record_coverage("store.blob_read");
-    confirmed_store_ids_.insert(parse_store_id(blob.range.key));
+    store_ids_.record_read(blob.range.key);
     add_to_cache(blob, *frame);
   } else if (frame.error().code == ErrorCode::kUnavailable) {
     failed_reads_.emplace(blob, frame.error());

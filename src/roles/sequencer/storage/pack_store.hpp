@@ -5,11 +5,11 @@
 #include <list>
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/environment.hpp"
 #include "base/object_store.hpp"
+#include "base/store_ids.hpp"
 #include "roles/sequencer/storage/upload_pacer.hpp"
 
 namespace tickarena {
@@ -30,13 +30,13 @@ class PackStore {
   PackStore(Environment& environment, ObjectStore* store, std::string store_id = {})
       : environment_(environment),
         store_(store),
-        store_id_(std::move(store_id)),
+        store_ids_(std::move(store_id)),
         upload_pacer_(environment) {}
 
   [[nodiscard]] bool is_configured() const { return store_ != nullptr; }
   [[nodiscard]] UploadPacer& get_upload_pacer() { return upload_pacer_; }
   /// Returns the text that names this store in a key, where a '/' must follow it.
-  [[nodiscard]] std::string format_key_tag() const;
+  [[nodiscard]] std::string format_key_tag() const { return store_ids_.format_key_tag(); }
 
   /// Fails with kCorruptData if the object is absent or keeps returning the same wrong bytes, and
   /// otherwise with kUnavailable, as it does for an absent object that another store may have.
@@ -71,16 +71,12 @@ class PackStore {
   void read_with_digest(const ObjectRange& range, size_t skipped_bytes, bool is_urgent,
                         DigestCallback on_read);
   void attempt_read(const StoredBlob& blob);
-  [[nodiscard]] Error classify_absence(const std::string& key, const Error& error) const;
   void finish_read(const StoredBlob& blob, Result<Bytes> frame);
   void record_result(Operation operation, const Result<void>& result);
 
   Environment& environment_;
   ObjectStore* store_;
-  std::string store_id_;
-  /// The ids whose absent objects are lost: that of keys without one, the configured one, and those
-  /// of which `store_` has returned an object, as after a change of its address.
-  std::set<std::string> confirmed_store_ids_{"", store_id_};
+  StoreIds store_ids_;
   UploadPacer upload_pacer_;
   std::map<StoredBlob, Read> reads_;
   /// The recent ones, and their times in ascending order.
