@@ -1,5 +1,6 @@
 """`restore --merge` after a rollback that has lost one change of each arena."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
@@ -78,3 +79,35 @@ class MergeLossTest(BackupClusterTest):
         self.assertEqual(
             (await self.check_command("restore", *arguments))["skipped_arena_count"], 1
         )
+
+    async def test_lost_version_is_reported_after_its_replacement_was_dropped(self) -> None:
+        async def save_versions(room: Classroom, base_versions: range, source: str) -> None:
+            for version in base_versions:
+                body = {"source": f"{source} {version}", "base_version": version}
+
+                async def is_saved() -> bool:
+                    path = f"{room.path}/programs/1"
+                    status, response = await self.request(room.student_token, "POST", path, body)
+                    self.assertIn(status, (200, 201, 429), response)
+                    return bool(status != 429)
+
+                await wait_until(is_saved)
+
+        lost, spared = await self.create_classroom(), await self.create_classroom()
+        await save_versions(spared, range(1, 2), "kept")
+        await self.wait_for_hibernation()
+        await self.copy_disks()
+        await save_versions(lost, range(1, 2), "lost")
+        await self.check_command("backup", self.backup_directory)
+        await self.roll_back_disks()
+
+        # A program keeps 32 versions, so `spared` drops only the backup's older one.
+        await asyncio.gather(
+            save_versions(lost, range(1, 34), "other"), save_versions(spared, range(2, 33), "other")
+        )
+        await self.wait_for_hibernation()
+        arguments = "restore", self.backup_directory, "--arena"
+        failure = await self.get_failure(*arguments, lost.arena_id)
+        self.assertIn("version=2 of program_id=1", failure)
+        summary = await self.check_command(*arguments, spared.arena_id)
+        self.assertEqual(summary["skipped_arena_count"], 1)

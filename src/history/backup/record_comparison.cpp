@@ -172,6 +172,13 @@ Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& 
                       "into an empty cluster",
                       arena.arena_id(), *field);
   }
+  if (const std::optional<std::string> version = find_dropped_version(stored, *current)) {
+    return make_error(ErrorCode::kConflict,
+                      "the cluster keeps its copy of arena_id={}, which has later versions instead "
+                      "of this backup's {} and may never have had it; for that version, restore "
+                      "into an empty cluster",
+                      arena.arena_id(), *version);
+  }
   return {};
 }
 

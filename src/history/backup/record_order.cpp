@@ -309,6 +309,29 @@ std::optional<std::string> find_differing_setting(const pb::ArenaRecord& stored,
   return std::nullopt;
 }
 
+std::optional<std::string> find_dropped_version(const pb::ArenaRecord& stored,
+                                                const pb::ArenaRecord& current) {
+  for (const Bytes& entry : stored.programs().participants()) {
+    const pb::ParticipantPrograms earlier = parse_participant_programs(entry);
+    const std::optional<int> index =
+        find_participant_entry(current.programs(), earlier.participant_id());
+    const pb::ParticipantPrograms later =
+        parse_participant_programs(index ? ByteView(current.programs().participants(*index)) : "");
+    for (const pb::Program& program : earlier.programs()) {
+      const auto* same =
+          find_element(later.programs(), program.program_id(), &pb::Program::program_id);
+      if (same == nullptr || program.versions().empty()) {
+        continue;
+      }
+      const uint32_t version = program.versions().rbegin()->version();
+      if (find_element(same->versions(), version, &pb::ProgramVersion::version) == nullptr) {
+        return fmt::format("version={} of program_id={}", version, program.program_id());
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 bool has_commands(const pb::LoggedTick& stored, const pb::LoggedTick& current) {
   auto position = current.commands().begin();
   for (const pb::LoggedCommand& command : stored.commands()) {

@@ -19,6 +19,11 @@ namespace tickarena {
 [[nodiscard]] std::optional<std::string> find_differing_setting(const pb::ArenaRecord& stored,
                                                                 const pb::ArenaRecord& current);
 
+/// Names the newest version of a program of `stored` if `current` has only higher ones. These may
+/// have followed it, or another version with its number.
+[[nodiscard]] std::optional<std::string> find_dropped_version(const pb::ArenaRecord& stored,
+                                                              const pb::ArenaRecord& current);
+
 /// True if `current` has each command of `stored`, in the same order.
 [[nodiscard]] bool has_commands(const pb::LoggedTick& stored, const pb::LoggedTick& current);
 

@@ -144,6 +144,18 @@ TEST(RecordOrder, LaterChangesOfProgramsDifferFromLostOnes) {
   }
 }
 
+TEST(RecordOrder, OnlyTheNewestVersionMustRemainWhileItsProgramDoes) {
+  const pb::ArenaRecord stored =
+      make_record("programs {program_id: 1 versions {version: 1} versions {version: 2}}");
+  EXPECT_EQ(
+      find_dropped_version(stored, make_record("programs {program_id: 1 versions {version: 3}}")),
+      "version=2 of program_id=1");
+  for (const char* later : {"programs {program_id: 1 versions {version: 2} versions {version: 3}}",
+                            "deletion_revision: 10"}) {
+    EXPECT_EQ(find_dropped_version(stored, make_record(later)), std::nullopt) << later;
+  }
+}
+
 TEST(RecordOrder, ExpiredAndReplacedInputsAreNotLost) {
   const pb::ArenaRecord stored = make_record("rounds {round: 1 runs {version: 1}}");
   pb::ArenaRecord current = make_record("rounds {round: 2}");
