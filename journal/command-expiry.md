@@ -45,8 +45,7 @@ tell such a command from a timely one, so the message also has the distance from
 (`TickTimeline`, which stores only gaps) and when it opened the epoch. The later of the two bounds the pair's time on the leader's monotonic clock.
 Ending every epoch after a long hold would need no new field, but adds an open per student to an overloaded arena, and misses one that is merely slow.
 
-A client that sleeps with an unsent command still sends it after waking (expected failure: `CommandExpiry.CommandThatWasUnsentBeforeASleepIsNotSent`).
-The core learns that its clock stopped, but not for how long. `ClockSuspensionRequiresANewerEpoch` expects such a command to be sent, so a fix changes it too.
+A sleep of the client [counts toward the send deadline](bugs/clients/bug-command-sent-after-sleep.md).
 
 ## Checks
 

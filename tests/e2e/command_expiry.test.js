@@ -66,6 +66,19 @@ test("a late drive is refused although the arena was held during the outage", as
   assert.equal((await command).status, "refused");
 });
 
+test("a drive that was unsent before a sleep is refused", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const student = await joinArena(links.student, { claimsRover: true });
+  t.after(() => student.close());
+  const readWallClock = Date.now;
+  let sleptMs = 60_000;
+  t.mock.method(Date, "now", () => readWallClock() + sleptMs);
+  // After the first sleep, a command waits for the next epoch.
+  const command = student.drive({ left: 3, right: 3, durationTicks: 60 });
+  sleptMs += 60_000;
+  assert.equal((await command).status, "refused");
+});
+
 test("a key that was pressed during an outage does not move the rover afterwards", async (t) => {
   const arena = await startArena(t);
   const page = await (await createProfile(t, fixture.browser))("about:blank");

@@ -20,6 +20,7 @@ The client core and the SDKs.
 - [Regressions of the fixes for rays, Push, Stop and Python's waits](bug-client-fix-regressions.md)
 - [Open clients closed before the restore could run](bug-clients-close-before-restore.md)
 - [The TypeScript SDK ignored options that are class getters](bug-command-ignores-getters.md)
+- [A client sent an old command after a sleep](bug-command-sent-after-sleep.md)
 - [The results CSV misled spreadsheets, and history rows differed between clients](bug-csv-differs.md)
 - [One faulty host behind a domain made joins fail or take 60 s](bug-faulty-host-of-a-domain.md)
 - [`open_gripper()` returned although its command was refused](bug-gripper-hides-refusal.md)

@@ -38,6 +38,16 @@ class BlockingTest(unittest.TestCase):
         self.assertEqual(arena.remove_joint(joint.id).result().status, "applied")
         self.assertEqual(arena.remove_joint(joint.id).result().code, "joint_not_found")
 
+    def test_command_that_was_unsent_before_a_sleep_is_refused(self):
+        arena = self.join("student")
+        read_wall_clock, slept_s = time.time, 60
+        with mock.patch("time.time", lambda: read_wall_clock() + slept_s), arena._connection._lock:
+            # After the first sleep, a command waits for the next epoch.
+            command = arena.drive(1, 1)
+            slept_s += 60
+            arena._connection._get_time_ms()
+        self.assertEqual(command.result(TIMEOUT_S).status, "refused")
+
     def test_interrupted_method_of_a_future_does_not_block_the_client(self):
         arena = self.join("student")
         command = arena.drive(0, 0, tick=arena.tick_info.tick + 100)

@@ -100,7 +100,7 @@ class Connection:
         self._saved_ticks: dict[int, int] = {}
         self._tick_waiters = TickWaiters(self._start_timer)
         self._deadline_waiters: list[Future[None]] = []
-        self._wall_clock_lead = time.time() - time.monotonic()
+        self._wall_clock_lead_max = math.inf
         self._sockets: dict[int, Socket] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._selector = _Selector()
@@ -362,11 +362,12 @@ class Connection:
         return error.code in TOKEN_ERROR_CODES
 
     def _get_time_ms(self) -> float:
-        now = time.monotonic()
-        lead = time.time() - now
-        if lead - self._wall_clock_lead > _CLOCK_JUMP_MIN_S:
-            self._core.call("on_clock_suspended", now * 1000)
-        self._wall_clock_lead = lead
+        # Two readings bound the wall clock's lead, so that a preemption between them is no jump.
+        earlier, wall_time, now = time.monotonic(), time.time(), time.monotonic()
+        jump_s = wall_time - now - self._wall_clock_lead_max
+        self._wall_clock_lead_max = wall_time - earlier
+        if jump_s > _CLOCK_JUMP_MIN_S:
+            self._core.call("on_clock_suspended", now * 1000, jump_s * 1000)
         return now * 1000
 
     def _dispatch_events(self, now_ms: float | None = None) -> None:

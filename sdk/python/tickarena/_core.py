@@ -17,7 +17,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "on_socket_opened": (None, [c_int, c_double]),
     "on_socket_message": (None, [c_int, c_double, c_char_p, c_size_t]),
     "on_socket_closed": (None, [c_int, c_double]),
-    "on_clock_suspended": (None, [c_double]),
+    "on_clock_suspended": (None, [c_double, c_double]),
     "request_input_deadline": (None, [c_double]),
     "poll": (c_double, [c_double]),
     "submit_command": (c_double, [c_double, c_char_p, c_double]),

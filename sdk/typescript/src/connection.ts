@@ -39,7 +39,7 @@ export class Connection {
   private readonly events: CoreEvent[] = [];
   private timer?: ReturnType<typeof setTimeout>;
   private timerDeadline = Infinity;
-  private wallClockLead = Date.now() - performance.now();
+  private wallClockLeadMax = Infinity;
   private isDispatchRequested = false;
   private isClosed = false;
 
@@ -108,13 +108,16 @@ export class Connection {
   }
 
   private getTime(): number {
+    // Two readings bound the wall clock's lead, so that a preemption between them is no jump.
+    const earlier = performance.now();
+    const wallTime = Date.now();
     const now = performance.now();
-    const lead = Date.now() - now;
-    if (lead - this.wallClockLead > CLOCK_JUMP_MIN_MS) {
-      this.wasm.call("on_clock_suspended", this.client, now);
+    const jumpMs = wallTime - now - this.wallClockLeadMax;
+    this.wallClockLeadMax = wallTime - earlier;
+    if (jumpMs > CLOCK_JUMP_MIN_MS) {
+      this.wasm.call("on_clock_suspended", this.client, now, jumpMs);
       this.requestDispatch();
     }
-    this.wallClockLead = lead;
     return now;
   }
 

@@ -63,8 +63,9 @@ void tickarena_on_socket_closed(TickarenaHandle* client, int socket, double now)
   get_client(client).get_path(socket).on_socket_closed(to_instant(now));
 }
 
-void tickarena_on_clock_suspended(TickarenaHandle* client, double now) {
-  get_client(client).get_view_session().on_clock_suspended(to_instant(now));
+void tickarena_on_clock_suspended(TickarenaHandle* client, double now, double duration_ms) {
+  get_client(client).get_view_session().on_clock_suspended(to_instant(now),
+                                                           to_instant(duration_ms) - to_instant(0));
 }
 
 void tickarena_request_input_deadline(TickarenaHandle* client, double now) {

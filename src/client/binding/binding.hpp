@@ -33,7 +33,8 @@ TICKARENA_EXPORT void tickarena_on_socket_opened(TickarenaHandle* client, int so
 TICKARENA_EXPORT void tickarena_on_socket_message(TickarenaHandle* client, int socket, double now,
                                                   const char* data, size_t size);
 TICKARENA_EXPORT void tickarena_on_socket_closed(TickarenaHandle* client, int socket, double now);
-TICKARENA_EXPORT void tickarena_on_clock_suspended(TickarenaHandle* client, double now);
+TICKARENA_EXPORT void tickarena_on_clock_suspended(TickarenaHandle* client, double now,
+                                                   double duration_ms);
 TICKARENA_EXPORT void tickarena_request_snapshot(TickarenaHandle* client, double now);
 /// Causes one `deadline` event, at the last moment at which a command reaches a tick.
 TICKARENA_EXPORT void tickarena_request_input_deadline(TickarenaHandle* client, double now);

@@ -1,6 +1,7 @@
 #include "client/core/command_session.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/coverage.hpp"
@@ -132,8 +133,16 @@ Result<void> CommandSession::on_session_message(Instant now, PathIndex path, Byt
   return {};
 }
 
-void CommandSession::on_clock_suspended(Instant now) {
+void CommandSession::on_clock_suspended(Instant now, Duration duration) {
   clock_valid_since_ = now;
+  const auto advance_deadline = [&](Command& command) {
+    // A command of a checkpoint has the minimum already.
+    if (command.send_deadline > now) {
+      command.send_deadline -= std::min(duration, command.send_deadline - now);
+    }
+  };
+  std::ranges::for_each(unsent_, advance_deadline);
+  std::ranges::for_each(sent_ | std::views::values, advance_deadline);
 }
 
 void CommandSession::on_paths_failed(Instant now, const Error& error) {

@@ -77,7 +77,7 @@ class CommandSession final : public PathObserver {
   void on_path_activated(Instant now, PathIndex path) override;
   void on_path_deactivated(Instant now, PathIndex path) override;
   Result<void> on_session_message(Instant now, PathIndex path, ByteView message) override;
-  void on_clock_suspended(Instant now) override;
+  void on_clock_suspended(Instant now, Duration duration) override;
   void on_paths_failed(Instant now, const Error& error) override;
   /// Runs due timers and returns the next deadline, or kNever.
   Instant poll(Instant now);

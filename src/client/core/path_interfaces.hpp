@@ -57,7 +57,7 @@ class PathObserver {
   /// Returns an error if `message` is malformed.
   virtual Result<void> on_session_message(Instant now, PathIndex path, ByteView message) = 0;
   /// The monotonic clock may have stopped at some time before `now`.
-  virtual void on_clock_suspended(Instant now) = 0;
+  virtual void on_clock_suspended(Instant now, Duration duration) = 0;
   /// No path will be activated until the credentials change.
   virtual void on_paths_failed(Instant now, const Error& error) = 0;
 };

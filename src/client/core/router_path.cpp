@@ -122,7 +122,7 @@ void RouterPath::convert_closed_at(Instant now) {
                           : std::nullopt;
   // The conversion is a lower bound of a past time, unless the local clock has stopped.
   if (stream_.closed_at && *stream_.closed_at > now + kTickPeriod) {
-    owner_.on_clock_suspended(now);
+    owner_.on_clock_suspended(now, *stream_.closed_at - now);
   }
 }
 

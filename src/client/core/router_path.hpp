@@ -20,7 +20,7 @@ class PathOwner {
   virtual void on_path_message(Instant now, RouterPath& path, ByteView message) = 0;
   /// Follows every end of a connection or attempt.
   virtual void on_path_disconnected(Instant now, RouterPath& path) = 0;
-  virtual void on_clock_suspended(Instant now) = 0;
+  virtual void on_clock_suspended(Instant now, Duration duration) = 0;
   /// Returns the URL that `path` must skip, or an empty one.
   [[nodiscard]] virtual std::string_view get_excluded_url(const RouterPath& path) const = 0;
 };

@@ -105,13 +105,13 @@ bool ViewSession::take_rejoin_request() {
   return std::exchange(needs_rejoin_, false) || is_unreachable;
 }
 
-void ViewSession::on_clock_suspended(Instant now) {
+void ViewSession::on_clock_suspended(Instant now, Duration duration) {
   redirected_live_until_ = Instant::min();
   for (RouterPath& path : paths_) {
     path.on_clock_suspended(now);
   }
   if (path_observer_ != nullptr) {
-    path_observer_->on_clock_suspended(now);
+    path_observer_->on_clock_suspended(now, duration);
   }
 }
 

@@ -98,9 +98,9 @@ class ViewSession final : public CommandTransport, private PathOwner {
   }
   [[nodiscard]] std::optional<TickBound> find_tick_bound(LogGeneration generation) const override;
 
-  /// Reports that the monotonic clock may have stopped while real time passed, as in a laptop's
+  /// Reports that the monotonic clock may have stopped for `duration`, as in a laptop's
   /// sleep. The view is stale until a new probe is answered.
-  void on_clock_suspended(Instant now) override;
+  void on_clock_suspended(Instant now, Duration duration) override;
   /// Changes `decodes_frames` from the next snapshot on.
   void set_decoding(bool decodes_frames) { cursor_.set_decoding(decodes_frames); }
   /// Reconnects and continues from a current snapshot, skipping any backlog.

@@ -134,7 +134,7 @@ Instant ClientHost::poll() {
 void ClientHost::detect_clock_suspension(Instant now) {
   const Duration lead = get_wall_clock_lead(environment_, now);
   if (lead > wall_clock_lead_ + kSuspensionMin) {
-    ++suspension_count_;
+    suspended_duration_ += lead - wall_clock_lead_;
     wall_clock_lead_ = lead;
   }
   wall_clock_lead_ = std::min(wall_clock_lead_, lead);
@@ -174,7 +174,7 @@ ClientDriver::ClientDriver(ClientHost& host, StreamOptions stream_options)
     : host_(host),
       stream_options_(std::move(stream_options)),
       timer_index_(host.timers_.add_timer()),
-      suspension_count_(host.suspension_count_) {
+      suspended_duration_(host.suspended_duration_) {
   host.drivers_.resize(std::max<size_t>(host.drivers_.size(), timer_index_ + 1));
   host.drivers_[timer_index_] = this;
 }
@@ -225,8 +225,10 @@ void ClientDriver::poll_client(Instant now) {
 }
 
 void ClientDriver::report_clock_suspension(Instant now) {
-  if (std::exchange(suspension_count_, host_.suspension_count_) != host_.suspension_count_) {
-    client_->get_view_session().on_clock_suspended(now);
+  if (const Duration duration = host_.suspended_duration_ - suspended_duration_;
+      duration > Duration{}) {
+    suspended_duration_ = host_.suspended_duration_;
+    client_->get_view_session().on_clock_suspended(now, duration);
   }
 }
 

@@ -72,7 +72,8 @@ class ClientHost final : private WebSocketHandler, private Poller {
   /// By timer index.
   std::vector<ClientDriver*> drivers_;
   Duration wall_clock_lead_;
-  uint32_t suspension_count_ = 0;
+  /// The sum of all detected suspensions.
+  Duration suspended_duration_{};
 };
 
 /// The WebSocket of one path of a ClientDriver.
@@ -131,7 +132,7 @@ class ClientDriver final {
   const client::ArenaObserver* observer_ = nullptr;
   Task rejoin_task_;
   DeadlineQueue::TimerIndex timer_index_;
-  uint32_t suspension_count_;
+  Duration suspended_duration_;
 };
 
 }  // namespace tickarena

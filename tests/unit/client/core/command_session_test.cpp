@@ -1,7 +1,6 @@
 #include "client/core/command_session.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -175,24 +174,27 @@ TEST_F(CommandExpiry, ScheduledCommandHasNoneAndGivesNoBound) {
 TEST_F(CommandExpiry, ClockSuspensionRequiresANewerEpoch) {
   for (const uint32_t expected_epoch : {2, 3}) {
     now += 1ms;
-    client->get_view_session().on_clock_suspended(now);
+    client->get_view_session().on_clock_suspended(now, 100ms);
     expected_epoch == 2 ? submit_commands({"x"}) : confirm_epoch();
     EXPECT_EQ(get_last_open().epoch, expected_epoch);
     EXPECT_THAT(get_sent_commands(), IsEmpty());
   }
   deliver_message(EpochOpened{3, kArenaId, {1}, {5000}});
-  EXPECT_NEAR(get_last_expiry_tick(), 5000 + kLifetimeTicks, 1);
+  EXPECT_NEAR(get_last_expiry_tick(), 5000 + kLifetimeTicks - 6, 1);
 }
 
-/// A known issue: the send deadline is on the monotonic clock, which stops during a sleep.
-TEST_F(CommandExpiry, CommandThatWasUnsentBeforeASleepIsNotSent) {
+TEST_F(CommandExpiry, CommandThatWasUnsavedBeforeASleepIsRefused) {
+  submit_commands({"saved", "sent"});
   drop_connection();
-  submit_commands({"x"});
+  submit_commands({"unsent"});
   now += 1ms;
-  client->get_view_session().on_clock_suspended(now);
+  client->get_view_session().on_clock_suspended(now, 1h);
+  submit_commands({"new"});
   accept_connection();
-  confirm_epoch();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_sent_commands(), IsEmpty()), "1:x");
+  confirm_epoch({{1, {10}, 0}});
+  EXPECT_THAT(get_sent_commands(), ElementsAre("3:new"));
+  EXPECT_THAT(events,
+              ElementsAre("1 pending", "2 pending", "3 unavailable", "1 at 10", "2 unavailable"));
 }
 
 TEST_F(CommandSessionTest, ResendsOnlyUnsavedCommandsInOrderAfterRouterLoss) {

@@ -237,7 +237,7 @@ TEST_F(ViewSessionTest, SuspendedLocalClockDoesNotHideTheAgeOfFrames) {
 TEST_F(ViewSessionTest, FramesBufferedBeforeAReportedSuspensionAreStale) {
   const Instant time_before = get_router_time();
   router_clock_lead += 1h;
-  view.on_clock_suspended(now);
+  view.on_clock_suspended(now, 1h);
   deliver_message(ProbeAnswer{1, time_before});
   deliver_message(Frame{time_before, arena.frames[11]});
   EXPECT_EQ(view.get_status(now), ViewStatus::kStale);
