@@ -33,6 +33,7 @@ constexpr size_t kReplayThreadCount = 8;
 RuntimeOptions make_runtime_options(const Plan& plan, size_t shard_index) {
   RuntimeOptions options{
       .live_thread_count = kHandshakeThreadCount,
+      .reserves_descriptor_table = true,
       .tls = {.trusted_certificate_file = plan.message.trusted_certificate_file()}};
   const auto& blocks = plan.message.shards(static_cast<int>(shard_index)).blocks();
   uint32_t client_count = 0;

@@ -1,6 +1,8 @@
 #include "runtime/process_usage.hpp"
 
+#include <fcntl.h>
 #include <sched.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -10,6 +12,7 @@
 #include <fstream>
 #include <limits>
 
+#include "base/file_descriptor.hpp"
 #include "base/hash.hpp"
 #include "runtime/control_group.hpp"
 
@@ -58,6 +61,14 @@ void use_hard_open_file_limit() {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
+}
+
+void reserve_descriptor_table() {
+  constexpr uint32_t kEntryCountMax = 1 << 18;
+  const uint32_t entry_count = std::min(measure_process_usage().open_file_limit, kEntryCountMax);
+  const FileDescriptor source(eventfd(0, EFD_CLOEXEC));
+  // The table never shrinks.
+  const FileDescriptor last(fcntl(source.get(), F_DUPFD_CLOEXEC, entry_count - 1));
 }
 
 }  // namespace tickarena

@@ -110,6 +110,9 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
     return make_error(ErrorCode::kInvalidArgument, "event_loop_count=0 must be positive");
   }
   use_hard_open_file_limit();
+  if (options.reserves_descriptor_table) {
+    reserve_descriptor_table();
+  }
   Result<std::unique_ptr<TlsContext>> tls_context =
       TlsContext::create(options.tls, get_worker_thread_count(options));
   TICKARENA_RETURN_IF_ERROR(tls_context);

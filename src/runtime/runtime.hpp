@@ -61,6 +61,8 @@ struct RuntimeOptions {
   /// Starts the threads of kLive, kHeavy and kBackground at once. Otherwise an event loop starts
   /// them in the first burst of work, when mapping a stack can wait for other threads' page faults.
   bool starts_compute_threads = false;
+  /// For a process with many connections; see reserve_descriptor_table().
+  bool reserves_descriptor_table = false;
   /// If not empty, each thread of TaskQueue::kBackground calls it before its first task.
   Task initialize_background_thread;
   /// If positive, an idle event loop sleeps this long at a time instead of waiting for input.

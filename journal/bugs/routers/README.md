@@ -18,3 +18,5 @@ Fan-out, viewers and relays.
 - [A clear removed students whose routers were cut off](bug-clear-without-routers.md)
 - [Replicas stayed on simulators that no router reached](bug-replicas-unreachable-by-routers.md)
 - [Routers subscribed to each other and kept an empty arena awake](bug-router-cycle-keeps-arena-awake.md)
+- [Refusals prolonged a surge to 18 s](bug-refusals-prolong-surge.md)
+- [A growing descriptor table stalled all loops of a router](bug-descriptor-table-stall.md)

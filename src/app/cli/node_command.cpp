@@ -144,6 +144,7 @@ Result<NodeResources> load_resources(const NodeConfig& config) {
 RuntimeOptions make_runtime_options(const NodeConfig& config) {
   RuntimeOptions options{.data_directory = config.data_directory,
                          .live_thread_count = config.thread_count,
+                         .reserves_descriptor_table = true,
                          .tls = {.certificate_file = config.client.tls_certificate_file,
                                  .private_key_file = config.client.tls_private_key_file,
                                  .mutual = get_mutual_tls_options(config)}};

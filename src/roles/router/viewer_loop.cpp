@@ -133,6 +133,7 @@ Instant ViewerLoop::poll() {
   if (scheduler_.is_overloaded(now)) {
     quota_.record_overload(now);
   }
+  deadline = std::min(deadline, poll_waiting_spectators(now));
   measure_lateness(now);
   if (now >= next_sweep_at_) {
     next_sweep_at_ = now + kSweepInterval;

@@ -35,6 +35,9 @@ class ViewerLoop final : private HttpHandler,
   static constexpr Duration kBlockedTimeout = 60s;
   /// A viewer that is ahead of this router for this time is sent to another one.
   static constexpr Duration kResumeTimeout = 3s;
+  /// A resuming spectator waits this long for the end of an overload. A refusal would cost another
+  /// handshake, and the handshakes of a surge are often the cause of the overload.
+  static constexpr Duration kAdmissionTimeout = 2s;
   /// An arena's stream stays open for this time after its last viewer left.
   static constexpr Duration kAudienceLingerTime = 5s;
 
@@ -71,10 +74,10 @@ class ViewerLoop final : private HttpHandler,
   Result<void> handle_request(Viewer& viewer, ByteView message);
   Result<void> handle_session_request(Viewer& viewer, ByteView message);
   Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);
-  /// Redirects or refuses the viewer, and returns false, if the router cannot take it.
-  bool admit_viewer(const Viewer& viewer, ArenaId arena_id);
-  /// Returns the time after which the refused viewer should try again.
-  Duration record_refusal(Instant now);
+  /// Admits or refuses the first of `waiting_spectators_`, if it is due. Returns the next deadline.
+  Instant poll_waiting_spectators(Instant now);
+  /// Sends the viewer to a router with room or gives it a retry time, and destroys it.
+  void refuse_viewer(const Viewer& viewer, ArenaId arena_id);
   Result<void> set_delivery(Viewer& viewer, const protocol::SetDelivery& message);
   /// Call it when `audience` has got a viewer that is no standby.
   void expedite_frames(Audience& audience);
@@ -118,6 +121,8 @@ class ViewerLoop final : private HttpHandler,
   Handover handover_;
   AudienceMap audiences_;
   ViewerList standby_viewers_;
+  /// In order of arrival; see kAdmissionTimeout. They count toward the router's capacity.
+  ViewerList waiting_spectators_;
   ViewerMap viewers_;
   ViewerAccess access_;
   /// By time of connection. Beyond half of the free open files, the oldest is closed.
@@ -125,9 +130,6 @@ class ViewerLoop final : private HttpHandler,
   uint32_t loop_count_;
   uint32_t open_file_limit_;
   bool is_ready_ = false;
-  /// Of the current series of refusals.
-  Instant first_refusal_at_{};
-  Instant last_refusal_at_ = Instant::min();
   /// In the future while the newest updates were late.
   Instant updates_late_until_ = Instant::min();
   /// Since when students have waited for a write, or updates were late, without interruption.

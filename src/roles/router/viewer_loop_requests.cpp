@@ -8,10 +8,6 @@ namespace {
 
 /// More probes between two sweeps close the connection, because each one costs a write.
 constexpr uint16_t kProbesPerSweepMax = 32;
-/// The retry time grows with the duration of the refusals: a surge overloads a loop only briefly,
-/// but the retries of a crowd twice the capacity must fit into that quarter.
-constexpr Duration kRetryTimeMin = 250ms;
-constexpr Duration kRetryTimeMax = 3s;
 constexpr Duration kStandbyRetryTime = 10s;
 
 /// Returns true if the viewer is queued for a write of frames.
@@ -108,7 +104,11 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   }
   viewer.lease = std::move(lease).value_or(nullptr);
   unsubscribed_viewers_.erase({viewer.connected_at, viewer.stream_id});
-  if (!admit_viewer(viewer, *claims->arena_id)) {
+  const bool lacks_cpu =
+      viewer.priority == kSpectatorPriority && scheduler_.is_overloaded(environment_.get_time());
+  if (!viewer.lease || (lacks_cpu && !subscribe.resume_tick) || handover_.is_draining() ||
+      !quota_.try_acquire(viewer.priority)) {
+    refuse_viewer(viewer, *claims->arena_id);
     return {};
   }
   const auto [entry, is_new] = audiences_.try_emplace(*claims->arena_id);
@@ -143,31 +143,36 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
     return set_delivery(viewer, {.delivery = protocol::Delivery::kStandby});
   }
   expedite_frames(audience);
-  fan_out_.schedule_catch_up(viewer);
+  if (lacks_cpu) {
+    waiting_spectators_.push_back(viewer);
+  } else {
+    fan_out_.schedule_catch_up(viewer);
+  }
   return {};
 }
 
-bool ViewerLoop::admit_viewer(const Viewer& viewer, ArenaId arena_id) {
-  const bool lacks_cpu =
-      viewer.priority == kSpectatorPriority && scheduler_.is_overloaded(environment_.get_time());
-  if (viewer.lease && !lacks_cpu && !handover_.is_draining() &&
-      quota_.try_acquire(viewer.priority)) {
-    return true;
+Instant ViewerLoop::poll_waiting_spectators(Instant now) {
+  if (waiting_spectators_.empty()) {
+    return kNever;
   }
+  // One per iteration, so that a renewed overload shows before all are admitted.
+  Viewer& viewer = waiting_spectators_.front();
+  if (!scheduler_.is_overloaded(now)) {
+    viewer.unlink();
+    fan_out_.schedule_catch_up(viewer);
+  } else if (now >= viewer.subscribed_at + kAdmissionTimeout) {
+    refuse_viewer(viewer, viewer.audience->arena_id);
+  }
+  return now;
+}
+
+void ViewerLoop::refuse_viewer(const Viewer& viewer, ArenaId arena_id) {
   record_coverage("router.full");
   const auto audience = audiences_.find(arena_id);
   const std::string_view url = handover_.select_refusal_url(
       arena_id, audience == audiences_.end() ? 0 : audience->second.viewer_count, viewer.priority);
-  const Duration retry_time = url.empty() ? record_refusal(environment_.get_time()) : 0ms;
+  const Duration retry_time = url.empty() ? quota_.record_refusal(environment_.get_time()) : 0ms;
   redirect_viewer(viewer.stream_id, {static_cast<uint32_t>(retry_time / 1ms), url});
-  return false;
-}
-
-Duration ViewerLoop::record_refusal(Instant now) {
-  if (now > std::exchange(last_refusal_at_, now) + 2 * kRetryTimeMax) {
-    first_refusal_at_ = now;
-  }
-  return std::clamp((now - first_refusal_at_) / 2, kRetryTimeMin, kRetryTimeMax);
 }
 
 Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDelivery& message) {

@@ -17,6 +17,8 @@ class ViewerQuota {
   bool try_acquire(Priority priority);
   void release() { --count_; }
   [[nodiscard]] UsageLimiter& get_limiter() { return limiter_; }
+  /// Returns the time after which the refused viewer should try again.
+  Duration record_refusal(Instant now);
 
   void add_second_path_count(int count) { second_path_count_ += count; }
   void record_overload(Instant now) { overloaded_until_ = now + 1s; }
@@ -45,6 +47,9 @@ class ViewerQuota {
   std::atomic<int> second_path_count_ = 0;
   std::atomic<Instant> overloaded_until_ = Instant::min();
   std::atomic<Instant> late_until_ = Instant::min();
+  /// Of the current series of refusals.
+  std::atomic<Instant> first_refusal_at_ = Instant{};
+  std::atomic<Instant> last_refusal_at_ = Instant::min();
   std::atomic<bool> is_main_loop_full_ = false;
 };
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <fstream>
 #include <latch>
 #include <thread>
 
@@ -21,6 +22,17 @@ struct FunctionPoller final : Poller {
 
   std::function<Instant()> function;
 };
+
+TEST(Runtime, ReservesTheDescriptorTable) {
+  const auto runtime = Runtime::create({.reserves_descriptor_table = true}).value();
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "FDSize:";) {
+  }
+  uint32_t entry_count = 0;
+  status >> entry_count;
+  EXPECT_GE(entry_count,
+            std::min(runtime->get_environment().get_process_usage().open_file_limit, 262'144U));
+}
 
 TEST(Runtime, PollsInReverseOrderAndAtTheDeadline) {
   for (const Duration input_poll_interval : {0ms, 1ms}) {

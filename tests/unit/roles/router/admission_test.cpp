@@ -136,6 +136,18 @@ TEST_F(Admission, FullRouterRefusesOrRedirectsSpectatorsAndKeepsRoomForStudents)
   EXPECT_TRUE(join_viewer().is_live());
 }
 
+TEST_F(Admission, EarlierRefusalsDoNotLengthenTheRetryTimeAfterAPause) {
+  start_router(kRouterA, {.viewer_capacity = 20});
+  for (int i = 0; i < 19; ++i) {
+    join_viewer();
+  }
+  for (int i = 0; i < 3; ++i) {
+    const RecordingViewer& refused = connect_viewer();
+    simulation_.run_for(4s);
+    EXPECT_EQ(refused.retry_after_ms, 250) << i;
+  }
+}
+
 TEST_F(Admission, ArenaWithoutViewersIsReleasedAndCanBeOpenedAgain) {
   start_router(kRouterA);
   join_viewer().close();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "roles/router/viewer_loop.hpp"
 #include "router_fixture.hpp"
 
 namespace tickarena {
@@ -200,6 +201,42 @@ TEST_F(FanOutLoad, BeyondCapacitySpectatorsAreRefusedAndTheOthersStayLive) {
   simulation_.run_for(500ms);
   EXPECT_LE(take_lag_ticks_max(spectators), 10);
   EXPECT_EQ(take_lag_ticks_max(students), 0);
+}
+
+/// The spectators alone fit into the loop. With the students, they wait too long for their writes.
+class OverloadedLoop : public FanOutLoad {
+ protected:
+  OverloadedLoop() {
+    const Viewers spectators = connect_viewers(200);
+    warm_up({&spectators});
+    students_ = connect_viewers(3'600, Role::kStudent);
+    simulation_.run_for(3s);
+    header_ = spectators.front()->header;
+  }
+
+  Viewers students_;
+  std::optional<view::FrameHeader> header_;
+};
+
+TEST_F(OverloadedLoop, ResumingSpectatorWaitsOnItsConnectionUntilTheOverloadEnds) {
+  const RecordingViewer& resuming = connect_viewer({.resume_from = header_});
+  const RecordingViewer& joining = connect_viewer();
+  simulation_.run_for(500ms);
+  ASSERT_GT(joining.retry_after_ms, 0);
+  EXPECT_EQ(resuming.frame_count, 0);
+
+  std::ranges::for_each(students_, &RecordingViewer::close);
+  EXPECT_TRUE(simulation_.run_until([&] { return resuming.is_live_among(200); }, 1s));
+}
+
+TEST_F(OverloadedLoop, ResumingSpectatorIsRefusedIfTheOverloadLasts) {
+  const RecordingViewer& resuming = connect_viewer({.resume_from = header_});
+  simulation_.run_for(ViewerLoop::kAdmissionTimeout);
+  EXPECT_FALSE(resuming.is_closed);
+  simulation_.run_for(200ms);
+  EXPECT_EQ(resuming.redirect_url, "");
+  EXPECT_GT(resuming.retry_after_ms, 0);
+  EXPECT_EQ(resuming.frame_count, 0);
 }
 
 /// Frames are large enough to fill a socket within a few seconds.
