@@ -69,6 +69,14 @@ or the first tick was no older than usual. No message changed.
 
 Routers also counted a student on both paths as two viewers. Only the connection for even ticks counts now.
 
+## The cost of both paths
+
+With 560 students at 8 commands/s, and both paths forced on, two routers of eight loops took 1.4 cores instead of 1.0 to 1.1. Each command is read and
+acknowledged twice, and the acknowledgement on the path that skipped its tick got a timer and a write of its own after 12 ms. It now waits for that path's next
+write. That removed 8,000 of 98,000 TCP segments per second, and the routers took 1.34 cores instead of 1.44 (one run each, on a shared machine).
+
+A longer wait for all acknowledgements would also save writes where frames lag. It was not chosen: a client takes a late outcome for a lost packet, and starts both paths.
+
 ## What is open
 
 - Random loss meets its targets of 65 and 70 ms. Bursts miss 135 ms: an outage of the link hits both paths.
@@ -76,5 +84,3 @@ Routers also counted a student on both paths as two viewers. Only the connection
   established. Both of its two routers now follow every arena. Delays in the warm-up's join surge may also have started
   15 s of redundancy, which would cover the whole shortened window; a busy router then gets more work. The next
   step is to count activations in a full-length run, and to let a busy router decline them.
-- On alternating paths, an acknowledgement that is not of its path's parity gets a write of its own after 12 ms. Holding it
-  for one more tick would save that write.

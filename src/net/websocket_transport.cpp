@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <queue>
 #include <utility>
 
 #include "base/coverage.hpp"
@@ -139,7 +140,7 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
     const Instant old_deadline = connection->hold_deadline.value_or(kNever);
     connection->hold_deadline = std::min(deadline, old_deadline);
     if (deadline < old_deadline) {
-      holds_.push_back({deadline, stream_id});
+      holds_.push({deadline, stream_id});
     }
   }
 
@@ -225,6 +226,8 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
   struct Check {
     Instant time;
     StreamId stream_id;
+
+    auto operator<=>(const Check&) const = default;
   };
 
   void prefetch_connections(std::span<const StreamId> stream_ids) {
@@ -290,8 +293,8 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
 
   /// Returns the next deadline of held output.
   Instant release_held_output(Instant now) {
-    for (; !holds_.empty(); holds_.pop_front()) {
-      const auto [deadline, stream_id] = holds_.front();
+    for (; !holds_.empty(); holds_.pop()) {
+      const auto [deadline, stream_id] = holds_.top();
       if (auto* connection = find_connection(stream_id);
           connection != nullptr && connection->hold_deadline == deadline) {
         if (deadline > now) {
@@ -466,8 +469,8 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Connection>> connections_;
   /// One per connection, in order of time.
   std::deque<Check> checks_;
-  /// Deadlines of held output, in order of time. Most have been met by a write already.
-  std::deque<Check> holds_;
+  /// Deadlines of held output. Most have been met by a write already.
+  std::priority_queue<Check, std::vector<Check>, std::greater<>> holds_;
   std::vector<StreamId> streams_to_flush_;
   std::vector<ByteView> gathered_buffers_;
   Bytes unmasked_payload_;

@@ -59,8 +59,7 @@ class WebSocketTransport {
   /// Queues a binary message on an open connection. The messages of one iteration of the event
   /// loop leave in one write.
   void send(StreamId stream_id, ByteView message);
-  /// As send(), but the message may wait for the next write_frames() until `deadline`. Deadlines
-  /// other than kNever must not decrease.
+  /// As send(), but the message may wait for the next write_frames() until `deadline`.
   void send_with_next_write(StreamId stream_id, ByteView message, Instant deadline = kNever);
   /// Writes whatever send() queued and then `buffers`, now, with one system call and no copy. For
   /// accepted connections; each buffer holds whole frames from append_websocket_frame().

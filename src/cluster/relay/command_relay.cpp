@@ -85,8 +85,11 @@ void CommandRelay::send_message(const Client& client, const Message& message) {
   protocol::encode(message, encoded_message_);
   if constexpr (std::is_same_v<Message, protocol::Acknowledgement>) {
     if (host_.awaits_tick(client.stream_id, message.command.tick)) {
+      const Duration delay_max = host_.skips_tick(client.stream_id, message.command.tick)
+                                     ? kAcknowledgementDelayMax + kTickPeriod
+                                     : kAcknowledgementDelayMax;
       transport_.send_with_next_write(client.stream_id, encoded_message_,
-                                      environment_.get_time() + kAcknowledgementDelayMax);
+                                      environment_.get_time() + delay_max);
       return;
     }
   }

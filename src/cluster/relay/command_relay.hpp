@@ -26,6 +26,11 @@ class RelayHost {
   virtual void send_generation(StreamId stream_id, LogGeneration generation) = 0;
   /// Returns true if the frame of `tick` is still to be written to the connection.
   [[nodiscard]] virtual bool awaits_tick(StreamId stream_id, Tick tick) const = 0;
+  /// Returns true if the frame of `tick` is written with the next one, because the client's other
+  /// connection delivers it.
+  [[nodiscard]] virtual bool skips_tick(StreamId /*stream_id*/, Tick /*tick*/) const {
+    return false;
+  }
   /// Returns true if an epoch may span two connections.
   [[nodiscard]] virtual bool supports_joins() const { return false; }
 };

@@ -77,6 +77,12 @@ struct Viewer
   std::pair<LogGeneration, Tick> next_reading_position;
 
   [[nodiscard]] bool is_standby() const { return delivery == protocol::Delivery::kStandby; }
+  /// Returns true if the student's other connection is written at `tick`, and this one a tick
+  /// later.
+  [[nodiscard]] bool skips_tick(Tick tick) const {
+    return delivery ==
+           (tick.value % 2 == 0 ? protocol::Delivery::kOddTicks : protocol::Delivery::kEvenTicks);
+  }
   /// True for exactly one of the two connections of a student.
   [[nodiscard]] bool is_second_path() const {
     return is_standby() || delivery == protocol::Delivery::kOddTicks;

@@ -20,22 +20,22 @@ constexpr size_t kPrefetchedViewerCountMax = 16;
 
 /// Returns true if all that the viewer lacks is one frame, which its other path writes now.
 bool skips_write(const Viewer& viewer) {
-  const protocol::Delivery other_parity = viewer.next_tick.value % 2 == 0
-                                              ? protocol::Delivery::kOddTicks
-                                              : protocol::Delivery::kEvenTicks;
-  return viewer.delivery == other_parity &&
+  return viewer.skips_tick(viewer.next_tick) &&
          viewer.next_tick.next() == viewer.audience->ring.get_end_tick() &&
          viewer.sent_state == viewer.audience->state;
 }
 
-/// Records the age of each tick that `viewer` was sent from `first_tick` on.
+/// Records the age of each tick that `viewer` was sent from `first_tick` on, unless its other path
+/// records it.
 void record_written_ticks(Metrics& metrics, const Viewer& viewer, Tick first_tick, Instant now) {
   DurationHistogram& stage = viewer.priority == kStudentPriority
                                  ? metrics.tick_written_to_student
                                  : metrics.tick_written_to_spectator;
   const FrameRing& ring = viewer.audience->ring;
   for (Tick tick = first_tick; tick < viewer.next_tick && ring.contains(tick); tick = tick.next()) {
-    record_tick_age(stage, ring.get_frame(tick)->get_closed_at(), now);
+    if (!viewer.skips_tick(tick)) {
+      record_tick_age(stage, ring.get_frame(tick)->get_closed_at(), now);
+    }
   }
 }
 

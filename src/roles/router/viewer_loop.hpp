@@ -67,6 +67,7 @@ class ViewerLoop final : private HttpHandler,
   void fail_session(StreamId stream_id, const Error& error) override;
   void send_generation(StreamId stream_id, LogGeneration generation) override;
   [[nodiscard]] bool awaits_tick(StreamId stream_id, Tick tick) const override;
+  [[nodiscard]] bool skips_tick(StreamId stream_id, Tick tick) const override;
   [[nodiscard]] bool supports_joins() const override { return true; }
   Instant poll() override;
 

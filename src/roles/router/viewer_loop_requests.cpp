@@ -78,6 +78,10 @@ bool ViewerLoop::awaits_tick(StreamId stream_id, Tick tick) const {
   return viewers_.at(stream_id).next_tick <= tick;
 }
 
+bool ViewerLoop::skips_tick(StreamId stream_id, Tick tick) const {
+  return viewers_.at(stream_id).skips_tick(tick);
+}
+
 Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe) {
   const Result<TokenClaims> claims =
       token_authority_.verify_token(subscribe.token, environment_.get_wall_time());

@@ -89,7 +89,8 @@ class WebSocketTest : public testing::Test {
   SimulatedMachine& server_machine = simulation.add_machine("server");
   SimulatedMachine& client_machine = simulation.add_machine("client");
   Environment& client_environment = client_machine.start_process();
-  Endpoint& server = server_machine.emplace<Endpoint>(server_machine.start_process());
+  Environment& server_environment = server_machine.start_process();
+  Endpoint& server = server_machine.emplace<Endpoint>(server_environment);
   Endpoint& client = client_machine.emplace<Endpoint>(client_environment);
   StreamRecorder& raw_client = client_machine.emplace<StreamRecorder>(client_environment);
   StreamId raw_id;
@@ -245,6 +246,20 @@ TEST_F(WebSocketTest, WriteFramesNeverInterleavesAMessageWithAPartlyWrittenFrame
   EXPECT_FALSE(server.transport.is_blocked(server.stream_id));
   EXPECT_TRUE(client.messages ==
               std::vector<Bytes>({"before", payload, payload, payload, "after"}));
+}
+
+TEST_F(WebSocketTest, HeldMessageDoesNotWaitForTheLaterDeadlineOfAnotherConnection) {
+  connect_raw_client();
+  server.transport.send_with_next_write(server.stream_id, "late",
+                                        server_environment.get_time() + 1s);
+  connect_client();
+  server.transport.send_with_next_write(server.stream_id, "early",
+                                        server_environment.get_time() + 50ms);
+  simulation.run_for(100ms);
+  EXPECT_THAT(client.messages, ElementsAre("early"));
+  EXPECT_THAT(raw_client.get_stream(raw_id).received, IsEmpty());
+  simulation.run_for(1s);
+  EXPECT_THAT(raw_client.get_stream(raw_id).received, HasSubstr("late"));
 }
 
 TEST_F(WebSocketTest, DropsAPeerWhoseQueueOverflows) {

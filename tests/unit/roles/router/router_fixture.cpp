@@ -45,6 +45,7 @@ Router& RouterFixture::add_router(NodeLinks& links, RouterOptions options,
                                   const std::vector<Environment*>& loops) {
   const NodeId node_id = links.network.get_node_id();
   SimulatedMachine& machine = *machines_[node_id];
+  viewer_loops_.insert(viewer_loops_.end(), loops.begin(), loops.end());
   options.listen_address = get_host(node_id) + ":80";
   auto& router = machine.emplace<Router>(links.environment, links.network, links.cluster,
                                          authority_, options, loops);

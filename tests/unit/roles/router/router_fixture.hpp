@@ -73,6 +73,8 @@ class RouterFixture : public testing::Test {
   std::map<NodeId, MockSequencer*> sequencers_;
   std::map<NodeId, MockSimulator*> simulators_;
   Environment* viewer_environment_ = nullptr;
+  /// Of all routers.
+  std::vector<Environment*> viewer_loops_;
   bool is_ticking_ = true;
 
  private:

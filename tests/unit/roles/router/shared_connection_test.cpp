@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/metrics.hpp"
 #include "client/protocol/wire_format.hpp"
 #include "cluster/relay/command_relay.hpp"
 #include "router_fixture.hpp"
@@ -111,6 +112,39 @@ TEST_F(SharedConnection, AcknowledgementWaitsOnlyForAFutureFrameAndOnlyForALimit
   is_ticking_ = false;
   EXPECT_LT(acknowledge_command(stream_.get_newest_tick().value + 1),
             CommandRelay::kAcknowledgementDelayMax + 3ms);
+}
+
+TEST_F(SharedConnection, AcknowledgementOfASkippedTickSharesTheWriteOfTheNextFrame) {
+  send_message(protocol::encode(protocol::SetDelivery{protocol::Delivery::kOddTicks}));
+  simulation_.run_for(100ms);
+  wait_for_message(MessageType::kFrame);
+  ASSERT_EQ(stream_.get_newest_tick().value % 2, 1);
+  simulation_.run_for(8ms);
+  EXPECT_GT(acknowledge_command(stream_.get_newest_tick().value + 1), kTickPeriod);
+  simulation_.run_for(1ms);
+  EXPECT_LT(
+      abs(arrival_times_[MessageType::kFrame] - arrival_times_[MessageType::kAcknowledgement]),
+      500us);
+
+  is_ticking_ = false;
+  EXPECT_LT(acknowledge_command(stream_.get_newest_tick().value + 1),
+            CommandRelay::kAcknowledgementDelayMax + kTickPeriod + 3ms);
+}
+
+TEST_F(SharedConnection, AgeOfASkippedTickIsNotRecordedAsWritten) {
+  const auto sum_ages = [&] {
+    Duration sum{};
+    for (Environment* loop : viewer_loops_) {
+      sum += loop->get_metrics().tick_written_to_student.get_sum();
+    }
+    return sum;
+  };
+  send_message(protocol::encode(protocol::SetDelivery{protocol::Delivery::kOddTicks}));
+  simulation_.run_for(100ms);
+  const Duration old_sum = sum_ages();
+  simulation_.run_for(60 * kTickPeriod);
+  EXPECT_GT(sum_ages(), old_sum);
+  EXPECT_LT(sum_ages() - old_sum, 30 * kTickPeriod / 2);
 }
 
 TEST_F(SharedConnection, SessionErrorLeavesTheViewAndAllowsANewEpoch) {
