@@ -46,6 +46,15 @@ Harness::Harness(uint64_t seed, bool needs_small_segments, bool may_force_recove
         draw_object_store(seed, may_force_recovery, shape);
         return select_map_mode(seed, starts_at_dense_limit, shape);
       }()) {
+  observe_coverage();
+}
+
+Harness::Harness(const SimulationOptions& options, const ClusterShape& shape)
+    : simulation(options), cluster(simulation, shape) {
+  observe_coverage();
+}
+
+void Harness::observe_coverage() {
   set_coverage_observer([this](std::string_view name) {
     spdlog::debug("branch {}", name);
     if (!branches.contains(name)) {

@@ -23,6 +23,7 @@ class Harness {
  public:
   Harness(uint64_t seed, bool needs_small_segments, bool may_force_recovery,
           bool starts_at_dense_limit);
+  Harness(const SimulationOptions& options, const ClusterShape& shape);
   ~Harness();
 
   void run_for(Duration duration);
@@ -67,6 +68,7 @@ class Harness {
   std::deque<Participant> participants;
 
  private:
+  void observe_coverage();
   void run_step();
   [[nodiscard]] Obstacle find_client_obstacle(Instant start_time) const;
 };

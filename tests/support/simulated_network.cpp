@@ -246,6 +246,13 @@ SegmentCounts SimulatedNetwork::get_segment_counts(StreamId stream_id) {
 
 void SimulatedNetwork::send_segment(Endpoint& receiver, Bytes data) {
   Instant arrival_time = events_.get_time() + draw_latency(receiver.peer_host, receiver.host);
+  if (const auto entry = stall_end_times_.find(receiver.peer_host);
+      entry != stall_end_times_.end()) {
+    arrival_time += std::max(Duration{}, entry->second - events_.get_time());
+  }
+  if (const auto entry = stall_end_times_.find(receiver.host); entry != stall_end_times_.end()) {
+    arrival_time = std::max(arrival_time, entry->second);
+  }
   ++receiver.inbound_counts.total_count;
   for (const auto& [host, share] : loss_shares_) {
     if ((host == receiver.host || host == receiver.peer_host) && random_.draw_fraction() < share) {

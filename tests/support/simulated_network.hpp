@@ -31,6 +31,11 @@ class SimulatedNetwork {
   void set_delay(const std::string& source_host, const std::string& target_host, Duration delay);
   /// Delays `share` of the segments from and to `host` by a retransmission.
   void set_loss(const std::string& host, double share) { loss_shares_[host] = share; }
+  /// Holds what `host` sends and receives during the next `duration`, as a descheduled virtual CPU
+  /// that handles its interrupts does.
+  void stall_host(const std::string& host, Duration duration) {
+    stall_end_times_[host] = std::max(stall_end_times_[host], events_.get_time() + duration);
+  }
   /// Removes all blocks, isolations, delays and losses.
   void heal();
   /// Resets one random stream of `host`: both ends see it close, and bytes in flight are lost.
@@ -110,6 +115,7 @@ class SimulatedNetwork {
   std::set<std::string> isolated_hosts_;
   std::map<HostPair, Duration> delays_;
   std::map<std::string, double> loss_shares_;
+  std::map<std::string, Instant> stall_end_times_;
   uint64_t trace_hash_ = 0;
   uint64_t write_count_ = 0;
 };
