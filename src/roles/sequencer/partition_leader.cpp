@@ -17,6 +17,8 @@ constexpr size_t kUncommittedEntryCountMax = 8;
 /// Further control records wait for the next entry, so that what gathered during a pause does not
 /// exceed the little disk space with which the log resumes.
 constexpr size_t kEntryRecordBytesMax = 256 << 10;
+/// Per tick period. Further openings wait for the tick's entry.
+constexpr int kEarlyEntryCountMax = 3;
 /// Estimated CPU time per tick of an arena's messages, and of a router's write to one student.
 constexpr Duration kArenaMessageCost = 10us;
 constexpr Duration kStudentWriteCost = 10us;
@@ -74,8 +76,12 @@ LiveArena* PartitionLeader::find_live_arena(ArenaId arena_id) {
 
 Instant PartitionLeader::poll(Instant now) {
   if (now < deadline_) {
+    if (can_propose_early_openings()) {
+      propose_early_openings(now);
+    }
     return deadline_;
   }
+  early_entry_count_ = 0;
   get_roster_service().expire_queries(now);
   drop_abandoned_openings();
   if (!is_entry_unproposed_ && uncommitted_indexes_.size() < kUncommittedEntryCountMax) {
@@ -117,8 +123,48 @@ void PartitionLeader::drop_abandoned_openings() {
   records.erase(std::remove_if(records.begin(), records.end(), is_abandoned), records.end());
 }
 
+bool PartitionLeader::can_propose_early_openings() const {
+  return has_pending_reopening_ && early_entry_index_ == LogIndex{} &&
+         early_entry_count_ < kEarlyEntryCountMax && !is_entry_unproposed_ &&
+         uncommitted_indexes_.size() < kUncommittedEntryCountMax;
+}
+
+void PartitionLeader::schedule_early_openings() {
+  if (can_propose_early_openings()) {
+    NodeContext& node = context_.node;
+    node.next_tick_deadline = std::min(node.next_tick_deadline, node.environment.get_time());
+  }
+}
+
+void PartitionLeader::propose_early_openings(Instant now) {
+  has_pending_reopening_ = false;
+  ++early_entry_count_;
+  drop_abandoned_openings();
+  pb::SequencerEntry entry;
+  auto& records = context_.pending_records;
+  auto end = records.begin();
+  for (size_t size_bytes = 0;
+       end != records.end() && end->has_session_opening() && size_bytes < kEntryRecordBytesMax;
+       ++end) {
+    size_bytes += end->ByteSizeLong();
+    *entry.add_records() = *end;
+  }
+  if (entry.records().empty()) {
+    return;
+  }
+  context_.set_entry_header(entry);
+  entry.set_deadline_ns(to_nanoseconds(now));
+  if (const Result<LogIndex> index =
+          context_.node.log_host.propose(context_.partition_id, entry.SerializeAsString())) {
+    record_coverage("sequencer.early_openings");
+    early_entry_index_ = *index;
+    records.erase(records.begin(), end);
+  }
+}
+
 void PartitionLeader::build_entry(Instant now) {
   entry_.Clear();
+  has_pending_reopening_ = false;
   if (ordered_arenas_.empty()) {
     for (auto& [arena_id, arena] : live_arenas_) {
       ordered_arenas_.push_back(&arena);
@@ -184,6 +230,10 @@ void PartitionLeader::update_paused_state(bool has_proposed_entry) {
 void PartitionLeader::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
   if (!uncommitted_indexes_.empty() && uncommitted_indexes_.front() == index) {
     uncommitted_indexes_.pop_front();
+  }
+  if (early_entry_index_ == index) {
+    early_entry_index_ = {};
+    schedule_early_openings();
   }
   bulk_proposer_.begin_entry(index);
   if (std::exchange(served_generation_, context_.get_generation()) != context_.get_generation()) {
@@ -270,6 +320,8 @@ void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& 
     session_count += arena->get_sessions().count_sessions(*id);
   }
   opening.set_connected_session_count(session_count);
+  has_pending_reopening_ = has_pending_reopening_ || request.epoch() > 1;
+  schedule_early_openings();
 }
 
 void PartitionLeader::continue_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns) {

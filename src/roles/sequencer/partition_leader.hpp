@@ -90,6 +90,11 @@ class PartitionLeader final : public StateObserver {
                                                            const pb::SessionOpening& opening) const;
   /// Clients open one epoch after another while nothing commits, and wait only for the last.
   void drop_abandoned_openings();
+  /// Requests a poll() if a reopened session may get an entry before the next tick's.
+  void schedule_early_openings();
+  [[nodiscard]] bool can_propose_early_openings() const;
+  /// Proposes the openings at the front of the pending records in an entry without ticks.
+  void propose_early_openings(Instant now);
   void build_entry(Instant now);
   /// Returns false if the log refuses `entry_`.
   bool propose_entry();
@@ -121,6 +126,13 @@ class PartitionLeader final : public StateObserver {
   /// True if the log refused `entry_`. It is proposed again, since its ticks count as closed.
   bool is_entry_unproposed_ = false;
   std::deque<LogIndex> uncommitted_indexes_;
+  /// True if an opening of an epoch above 1 has been added to the pending records since the last
+  /// entry. Its client holds its commands until that opening is committed.
+  bool has_pending_reopening_ = false;
+  /// The entry of propose_early_openings() that is not yet applied, or 0.
+  LogIndex early_entry_index_;
+  /// Since the last tick deadline.
+  int early_entry_count_ = 0;
 
   /// Of the entry that is being applied.
   Duration commit_latency_{};

@@ -31,6 +31,48 @@ TEST_F(Sessions, AcknowledgedCommandsAreLoggedOnceAtTheirTickAndIndex) {
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
 }
 
+TEST_F(Sessions, LateTickIncludesTheCommandsThatArrivedDuringTheStall) {
+  start_cluster();
+  const auto& handle = open_session({});
+  submit_commands(handle, 1, 2);
+  SimulatedMachine& leader = get_machine(handle.leader_id);
+  // The leader stops after its last read and before its pollers.
+  leader.request_poll();
+  leader.set_paused(true);
+  get_gateway().submit_command(handle, 3);
+  simulation.run_for(3 * kTickPeriod);
+  leader.set_paused(false);
+  wait_until([&] { return handle.outcomes.contains(3); });
+  // Only the late tick's deadline is this long before its commit.
+  EXPECT_GE(handle.outcomes.at(3).commit_latency_us() * 1us, 2 * kTickPeriod);
+}
+
+TEST_F(Sessions, ReopeningDoesNotWaitForATick) {
+  start_cluster();
+  submit_commands(open_session({}), 1, 2);
+  for (uint32_t epoch = 2; epoch <= 20; ++epoch) {
+    simulation.run_for(kTickPeriod);
+    const Instant start_time = simulation.get_time();
+    EXPECT_TRUE(open_session({.epoch = epoch}).opened);
+    EXPECT_LT(simulation.get_time() - start_time, kTickPeriod / 2);
+  }
+}
+
+TEST_F(Sessions, ReopeningsAddAtMostThreeEntriesPerTick) {
+  start_cluster();
+  const auto& handle = open_session({});
+  submit_commands(handle, 1, 2);
+  const auto get_last_index = [&] {
+    return log_hosts.at(handle.leader_id)->get_status(kPartitionId)->last_index.value;
+  };
+  const uint64_t start_index = get_last_index();
+  const Instant end_time = simulation.get_time() + 60 * kTickPeriod;
+  for (uint32_t epoch = 2; simulation.get_time() < end_time; ++epoch) {
+    EXPECT_TRUE(open_session({.epoch = epoch}).opened);
+  }
+  EXPECT_LE(get_last_index() - start_index, 4 * 61);
+}
+
 TEST_F(Sessions, FirstCopyOfACommandDecidesItForBothPaths) {
   start_cluster();
   const auto& first = open_session({.is_joinable = true});
