@@ -15,6 +15,17 @@ constexpr Duration kStreamDurationMin = 500ms;
 
 }  // namespace
 
+bool FailureDetector::is_stalling(NodeId node_id, Instant now) const {
+  const auto entry = peers_.find(node_id);
+  return entry != peers_.end() && now < entry->second.stalling_end && now >= local_stalling_end_;
+}
+
+void FailureDetector::record_local_pause(Duration duration, Instant now) {
+  if (duration > options_.get_streaming_timeout()) {
+    local_stalling_end_ = now + kExtensionDuration;
+  }
+}
+
 void FailureDetector::watch(NodeId node_id, bool is_connected, Instant now) {
   peers_.try_emplace(node_id, Peer{.is_alive = is_connected, .message_time = now});
 }
@@ -40,7 +51,10 @@ void FailureDetector::record_message(NodeId node_id, bool is_available, Instant 
       silence < kSlowPeerFactor * options_.failure_timeout) {
     record_coverage("election.timeout_extended");
     peer.extended_timeout = 2 * silence;
-    peer.extension_end = now + kExtensionDuration;
+    peer.extension_end = peer.stalling_end = now + kExtensionDuration;
+  } else if (now < peer.stalling_end && peer.is_alive && !was_idle &&
+             silence > options_.get_streaming_timeout()) {
+    peer.stalling_end = now + kExtensionDuration;
   }
   if (peer.is_alive && !was_idle && (silence >= peer.silence_max || now >= peer.silence_max_end)) {
     peer.silence_max = silence;

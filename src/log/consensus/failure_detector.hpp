@@ -17,9 +17,11 @@ class ObservedClock {
   ObservedClock(Instant start_time, Duration step_max)
       : step_max_(step_max), true_time_(start_time) {}
 
-  void update(Instant true_time) {
-    time_ += std::min(true_time - true_time_, step_max_);
-    true_time_ = true_time;
+  /// Returns the true time since the previous update.
+  Duration update(Instant true_time) {
+    const Duration step = true_time - std::exchange(true_time_, true_time);
+    time_ += std::min(step, step_max_);
+    return step;
   }
 
   [[nodiscard]] Instant get_time() const { return time_; }
@@ -44,6 +46,11 @@ class FailureDetector {
   explicit FailureDetector(const LogOptions& options) : options_(options) {}
 
   [[nodiscard]] bool is_alive(NodeId node_id) const { return peers_.at(node_id).is_alive; }
+  /// Returns true if a timeout of `node_id` proved wrong and it has kept stalling since, unless the
+  /// local node has recently stalled too.
+  [[nodiscard]] bool is_stalling(NodeId node_id, Instant now) const;
+  /// The local node ran no poll for `duration`.
+  void record_local_pause(Duration duration, Instant now);
 
   /// Starts watching `node_id`, without reporting a change.
   void watch(NodeId node_id, bool is_connected, Instant now);
@@ -67,6 +74,8 @@ class FailureDetector {
     /// Replaces the failure timeout until `extension_end`, after a timeout proved wrong.
     Duration extended_timeout{};
     Instant extension_end{};
+    /// Begins with an extension. Each further silence of a streaming timeout postpones it.
+    Instant stalling_end{};
     /// The last message with entries, and the first one since which they arrived at the tick rate.
     Instant entry_time{};
     Instant stream_start{};
@@ -81,6 +90,7 @@ class FailureDetector {
   const LogOptions& options_;
   std::map<NodeId, Peer> peers_;
   std::vector<NodeId> changed_ids_;
+  Instant local_stalling_end_{};
 };
 
 }  // namespace tickarena::raft

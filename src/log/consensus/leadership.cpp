@@ -141,11 +141,12 @@ std::optional<NodeId> Leadership::choose_successor(const MemberConditions& condi
     record_coverage("log.penalized_leader");
     return best_id;
   }
-  // The election of a slow member would time out, and the next leader would try again.
-  const bool is_preferred = !desired_ids.empty() && best_id == desired_ids.front() &&
-                            get_penalty(best_id) == get_penalty(state_.node_id) &&
-                            replicator_.is_stable(best_id) &&
-                            !state_.context.has_slow_disk(best_id);
+  // The election of a slow member would time out, and the next leader would try again. No quorum
+  // masks the stalls of a leader (journal/commit-under-stalls.md).
+  const bool is_preferred =
+      !desired_ids.empty() && best_id == desired_ids.front() &&
+      get_penalty(best_id) == get_penalty(state_.node_id) && replicator_.is_stable(best_id) &&
+      !state_.context.has_slow_disk(best_id) && !state_.context.is_stalling(best_id);
   return is_preferred ? std::optional(best_id) : std::nullopt;
 }
 

@@ -29,6 +29,8 @@ class RaftContext {
   }
   /// Returns true if `node_id` reports that it syncs too slowly to win an election.
   [[nodiscard]] virtual bool has_slow_disk(NodeId /*node_id*/) const { return false; }
+  /// See FailureDetector::is_stalling().
+  [[nodiscard]] virtual bool is_stalling(NodeId /*node_id*/) const { return false; }
   [[nodiscard]] virtual ClusterHistoryId get_history_id() const { return kNoHistory; }
   /// Returns true if this node or a linked sequencer has data of a cluster history.
   [[nodiscard]] virtual bool has_known_history() const { return false; }

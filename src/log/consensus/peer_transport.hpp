@@ -22,6 +22,9 @@ class PeerTransport final : public RaftContext {
   void set_penalty(LeadershipPenalty penalty) { set_status_field(penalty_, penalty); }
   [[nodiscard]] bool has_slow_disk(NodeId node_id) const override;
   void set_slow_disk(bool has_slow_disk) { set_status_field(has_slow_disk_, has_slow_disk); }
+  [[nodiscard]] bool is_stalling(NodeId node_id) const override {
+    return detector_.is_stalling(node_id, get_time());
+  }
   [[nodiscard]] ClusterHistoryId get_history_id() const override {
     return guard_.get_identity().history_id;
   }
@@ -36,7 +39,10 @@ class PeerTransport final : public RaftContext {
   void set_sparse(bool is_sparse) { is_sparse_ = is_sparse; }
   void record_connection(NodeId node_id);
 
-  void update_clock() { clock_.update(environment_.get_time()); }
+  void update_clock() {
+    const Duration step = clock_.update(environment_.get_time());
+    detector_.record_local_pause(step, get_time());
+  }
   [[nodiscard]] const ObservedClock& get_clock() const { return clock_; }
   FailureDetector& get_detector() { return detector_; }
 

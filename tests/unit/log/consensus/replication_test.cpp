@@ -203,6 +203,35 @@ TEST(Transfer, LosesAndRefusesNoProposal) {
   EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeC});
 }
 
+void stall_node(CheckedCluster& cluster, NodeId node_id, Duration duration) {
+  cluster.get_machine(node_id).set_paused(true);
+  cluster.run_for(duration);
+  cluster.get_machine(node_id).set_paused(false);
+}
+
+TEST(Transfer, DoesNotReturnToAMemberThatKeepsStalling) {
+  CheckedCluster cluster;
+  stall_node(cluster, kNodeA, 300ms);
+  for (int count = 0; count < 6; ++count) {
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeB});
+    stall_node(cluster, kNodeA, 100ms);
+  }
+  cluster.run_for(21s);
+  EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeA});
+  EXPECT_EQ(cluster.get_checker().get_leader_count(), 3);
+}
+
+TEST(Transfer, ReturnsToAStallingMemberIfTheLeaderStallsToo) {
+  CheckedCluster cluster;
+  stall_node(cluster, kNodeA, 300ms);
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.find_leaders(), NodeList{kNodeB});
+  stall_node(cluster, kNodeB, 100ms);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeA});
+}
+
 TEST(Transfer, WaitsUntilTheSuccessorIsBackfilled) {
   CheckedCluster cluster;
   cluster.get_behavior(kNodeC).is_backfilled = false;
