@@ -97,6 +97,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [other-transports](other-transports.md): why neither WebTransport nor TCP on AF_XDP is built.
 - [two-paths](two-paths.md): commands on the view's connection, and a standby against loss and frozen routers.
 - [fast-rebuilds](fast-rebuilds.md): checkpoints in the leader's memory, and replays that a class waits for.
+- [control-loops](control-loops.md): evictions and moves that settle on noisy hosts, and leaders on the quiet ones.
 - [slow-nodes](slow-nodes.md): evicting slow, lossy and flapping nodes.
 - [reconnect-surges](reconnect-surges.md): TLS handshakes, overload and moving viewers.
 - [school-day](school-day.md): 2,000 arenas on one machine, and flow control from routers.

@@ -11,6 +11,11 @@ namespace tickarena {
   return node != nullptr && node->eviction().reason() != pb::EVICTION_REASON_NONE;
 }
 
+/// Returns true if `node`, which may be null, is noisy or evicted.
+[[nodiscard]] inline bool is_noisy(const pb::NodeEntry* node) {
+  return is_evicted(node) || (node != nullptr && node->eviction().is_noisy());
+}
+
 [[nodiscard]] inline std::string_view get_reason_name(pb::EvictionReason reason) {
   switch (reason) {
     case pb::EVICTION_REASON_STALLS:

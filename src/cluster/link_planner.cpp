@@ -18,7 +18,7 @@ constexpr size_t kWitnessCount = 3;
 /// The nearest nodes that are leased in addition, in place of those that are not usable. Sequencers
 /// have no such limit, because a node without one accepts no token.
 constexpr size_t kSubstituteCountMax = 12;
-/// A busier simulator gets a substitute.
+/// A busier or noisy simulator gets a substitute.
 constexpr double kUsableUtilizationMax = 0.5;
 
 bool needs_mesh_link(pb::NodeRole role, pb::NodeRole other_role) {
@@ -223,13 +223,14 @@ void LinkPlanner::lease_nearest(pb::NodeRole role, double position, size_t count
     } else {
       lease_node(node_id);
     }
-    const bool is_full =
+    const bool needs_substitute =
         is_placement_target &&
-        node.load().replica_core_count() > kUsableUtilizationMax * node.load().core_count();
+        (node.eviction().is_noisy() ||
+         node.load().replica_core_count() > kUsableUtilizationMax * node.load().core_count());
     // An idle node does not react to a slow peer with further links.
     const bool answers =
         network_.is_idle() ? network_.is_connected(node_id) : network_.is_responsive(node_id);
-    const bool is_usable = !node.is_draining() && !is_full &&
+    const bool is_usable = !node.is_draining() && !needs_substitute &&
                            node.eviction().reason() == pb::EVICTION_REASON_NONE &&
                            (answers || !expects_link(node));
     usable_count += is_usable ? 1 : 0;

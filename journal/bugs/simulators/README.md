@@ -13,6 +13,7 @@ Replicas, suspension and admission.
 - [A leader change forgot the exits that suspend a large arena](bug-leader-change-forgets-interruptions.md)
 - [A leader change restarted the delay of a suspended arena's trial](bug-leader-change-restarts-trial-delay.md)
 - [Arenas that exceed the memory of simulators were not suspended](bug-memory-crashes-after-suspect-ticks.md)
+- [Evictions and moves did not settle on noisy hosts](bug-control-loops-do-not-settle.md)
 - [Simulators stayed unreachable after a cut that outlasted the controller](bug-outdated-unreachable-simulators.md)
 - [Simulators in one control group each count all its memory (open)](bug-shared-memory-limit-counted-repeatedly.md)
 - [A cluster that loses its controller at capacity stays at capacity](bug-stale-capacity-without-controller.md)

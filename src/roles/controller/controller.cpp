@@ -9,6 +9,7 @@
 #include "base/coverage.hpp"
 #include "base/log_generation.hpp"
 #include "base/node_identity.hpp"
+#include "cluster/eviction.hpp"
 #include "cluster/subject_revocations.hpp"
 #include "roles/controller/node_requests.hpp"
 
@@ -41,6 +42,8 @@ constexpr Duration kRegistrationGapMax = 2s;
 constexpr Duration kCreationDelayPerPartition = 40ms;
 /// A node that is down for this long and holds no partition leaves the map.
 constexpr Duration kRemovalDelay = 1h;
+/// See PlannedSequencer::is_busy. It leaves a margin to kSequencerUtilizationMax.
+constexpr float kBusyUtilizationMin = 0.45F;
 
 tl::unexpected<Error> make_no_leader_error() {
   return make_error(ErrorCode::kNoQuorum, "the controller is changing its leader");
@@ -418,6 +421,7 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
   }
   for (const pb::PartitionLoad& load : report.partition_loads()) {
     leadership_->partition_loads[PartitionId{load.partition_id()}] = load;
+    leadership_->command_rates[{load.partition_id()}].add_sample(load.commands_per_s(), now);
   }
   if (!report.revocations().empty()) {
     leadership_->unsaved_revocations.add_revocations(report.revocations());
@@ -647,7 +651,14 @@ PlannerInput Controller::make_planner_input(Instant now) {
       state = status.load.is_degraded() || status.load.is_stopping() ? SequencerState::kDegraded
                                                                      : SequencerState::kHealthy;
     }
-    input.sequencers.push_back({node_id, description.zone(), state});
+    const pb::NodeEntry* entry = cluster_.find_node(node_id);
+    input.sequencers.push_back(
+        {.node_id = node_id,
+         .zone = description.zone(),
+         .state = state,
+         .is_noisy = is_noisy(entry),
+         .is_evicted = is_evicted(entry),
+         .is_busy = status.load.main_loop_utilization() > kBusyUtilizationMin});
   }
   if (is_sparse()) {
     for (const ControllerAddress& controller : cluster_.get_controllers()) {
@@ -660,6 +671,7 @@ PlannerInput Controller::make_planner_input(Instant now) {
     for (const uint32_t node_id : partition.desired_node_ids()) {
       planned.node_ids.push_back(NodeId{node_id});
     }
+    planned.leader_id = cluster_.find_leader(partition_id).value_or(NodeId{});
     planned.is_pending = partition.phase() == pb::PARTITION_PHASE_PENDING;
     if (planned.is_pending) {
       planned.leaderless_duration =
@@ -667,8 +679,8 @@ PlannerInput Controller::make_planner_input(Instant now) {
     }
     if (const auto load = leadership_->partition_loads.find(partition_id);
         load != leadership_->partition_loads.end()) {
-      planned.cost =
-          get_partition_cost(load->second.live_arena_count(), load->second.commands_per_s());
+      planned.cost = get_partition_cost(load->second.live_arena_count(),
+                                        leadership_->command_rates[partition_id].get_mean());
     }
   }
   return input;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "base/moving_average.hpp"
 #include "cluster/cluster_client.hpp"
 #include "log/consensus/log_host.hpp"
 #include "proto/controller.pb.h"
@@ -78,6 +79,7 @@ class Controller final : private StateMachineProvider,
     uint64_t map_sequence = 0;
     std::map<NodeId, NodeStatus> statuses;
     std::map<PartitionId, pb::PartitionLoad> partition_loads;
+    std::map<PartitionId, MovingAverage> command_rates;
     PartitionTracker tracker;
     KeyPlanner key_planner;
     PartitionRecovery recovery;

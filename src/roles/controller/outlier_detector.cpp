@@ -3,9 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/coverage.hpp"
+#include "base/release.hpp"
 #include "cluster/eviction.hpp"
+#include "cluster/sequencer_load.hpp"
 
 namespace tickarena {
 namespace {
@@ -27,11 +30,27 @@ constexpr Duration kHealthReportLifetime = 2s;
 constexpr uint32_t kReturnDoublingsMax = 6;
 /// After this long without symptoms, an eviction is no relapse.
 constexpr Duration kRelapseWindow = 10min;
+/// A shorter series of stalls is a burst: it is over before moving work would pay. After two
+/// bursts of a role within kRelapseWindow, stalls must last this long.
+constexpr Duration kBurstDurationMax = 2s;
+
+constexpr Duration kMeanWindow = 1min;
+/// A node is noisy for kRelapseWindow after its mean stall share exceeded kNoisyShareMin and
+/// kNoisyMedianFactor times the median.
+constexpr float kNoisyShareMin = 0.015F;
+constexpr float kNoisyMedianFactor = 1.5F;
+/// At the limit of noisy nodes, one replaces another with this multiple of its mean stall share.
+constexpr float kNoisyReplacementFactor = 3;
 
 void end_eviction(NodeId node_id, pb::Eviction& eviction) {
   record_coverage("controller.eviction_ended");
   spdlog::info("node_id={} is no longer evicted", node_id);
   eviction.clear_reason();
+}
+
+void set_noisy(NodeId node_id, pb::Eviction& eviction, bool is_noisy) {
+  spdlog::info("node_id={} is {}", node_id, is_noisy ? "noisy" : "no longer noisy");
+  eviction.set_is_noisy(is_noisy);
 }
 
 }  // namespace
@@ -40,8 +59,11 @@ void OutlierDetector::adopt_evictions(const pb::ClusterMap& map, Instant now) {
   for (const pb::NodeEntry& node : map.nodes()) {
     if (const NodeId node_id{node.description().node_id()};
         node.has_eviction() || nodes_.contains(node_id)) {
-      nodes_[node_id].eviction = node.eviction();
-      nodes_[node_id].impaired_at = now;
+      NodeHealth& health = nodes_[node_id];
+      health.eviction = node.eviction();
+      health.impaired_at = now;
+      health.noisy_at = node.eviction().is_noisy() ? now : Instant::min();
+      health.mean_stall_share = node.eviction().is_noisy() ? kNoisyShareMin : 0;
       deadline_ = now + kComparisonInterval;
     }
   }
@@ -69,7 +91,8 @@ void OutlierDetector::record_disconnection(const pb::NodeEntry& node, Instant no
 
 void OutlierDetector::write_eviction(pb::NodeEntry& node) const {
   if (const auto health = nodes_.find({node.description().node_id()});
-      health != nodes_.end() && health->second.eviction.count() > 0) {
+      health != nodes_.end() &&
+      (health->second.eviction.count() > 0 || health->second.eviction.is_noisy())) {
     *node.mutable_eviction() = health->second.eviction;
   }
 }
@@ -84,8 +107,13 @@ bool OutlierDetector::update_evictions(const pb::ClusterMap& map, Instant now) {
   }
   bool has_changed = false;
   for (const auto& [role, nodes] : roles) {
-    has_changed |= update_role(nodes, now);
+    has_changed |= update_role(nodes, role_histories_[role], now);
+    if (map.cluster_version() >= kSecondClusterVersion &&
+        (role == pb::NODE_ROLE_SEQUENCER || role == pb::NODE_ROLE_SIMULATOR)) {
+      has_changed |= update_noisy_nodes(nodes, role_histories_[role], now);
+    }
   }
+  updated_at_ = now;
   return expire_evictions(now) || has_changed;
 }
 
@@ -116,7 +144,18 @@ pb::EvictionReason OutlierDetector::find_reason(const Symptoms& symptoms, const 
              : pb::EVICTION_REASON_NONE;
 }
 
-bool OutlierDetector::update_role(const Nodes& nodes, Instant now) {
+void OutlierDetector::track_stalls(NodeHealth& health, bool is_outlier, float stall_share,
+                                   RoleHistory& history, Instant now) {
+  if (is_outlier) {
+    health.stalling_since = std::min(health.stalling_since, now);
+  } else if (health.stalling_since != kNever && stall_share <= kStallShareMax / 2) {
+    if (now - std::exchange(health.stalling_since, kNever) < kBurstDurationMax) {
+      history.burst_times = {history.burst_times[1], now};
+    }
+  }
+}
+
+bool OutlierDetector::update_role(const Nodes& nodes, RoleHistory& history, Instant now) {
   std::vector<Symptoms> all_symptoms;
   std::map<uint64_t, size_t> cpu_set_sizes;
   size_t evicted_count = 0;
@@ -138,10 +177,13 @@ bool OutlierDetector::update_role(const Nodes& nodes, Instant now) {
   }
   // A third is one of three zones.
   const size_t evicted_count_max = std::min((nodes.size() + 2) / 3, nodes.size() - 1);
-  bool has_changed = false;
+  bool has_changed = evicted_count > evicted_count_max;
   for (; evicted_count > evicted_count_max; --evicted_count) {
-    has_changed |= end_oldest_eviction(nodes, kNever);
+    end_oldest_eviction(nodes);
   }
+  const auto mean_weight =
+      static_cast<float>(to_milliseconds(std::min(now - updated_at_, kExpiryCheckInterval)) /
+                         to_milliseconds(kMeanWindow));
 
   for (const pb::NodeEntry* node : nodes) {
     const auto entry = nodes_.find({node->description().node_id()});
@@ -162,25 +204,33 @@ bool OutlierDetector::update_role(const Nodes& nodes, Instant now) {
       symptoms.stall_share =
           std::min(symptoms.stall_share, health.report.suspension_share() - stolen_share);
     }
+    health.mean_stall_share +=
+        mean_weight * (std::max(symptoms.stall_share, 0.0F) - health.mean_stall_share);
     if (find_reason(symptoms, {}) != pb::EVICTION_REASON_NONE) {
       health.impaired_at = now;
     }
     const pb::EvictionReason reason = find_reason(symptoms, median);
     health.outlier_since =
         reason == pb::EVICTION_REASON_NONE ? kNever : std::min(health.outlier_since, now);
-    if (reason == pb::EVICTION_REASON_NONE ||
-        health.eviction.reason() != pb::EVICTION_REASON_NONE) {
+    const bool is_outlier =
+        reason != pb::EVICTION_REASON_NONE && now - health.outlier_since >= kComparisonInterval;
+    const bool has_stalls = reason == pb::EVICTION_REASON_STALLS;
+    track_stalls(health, is_outlier && has_stalls, symptoms.stall_share, history, now);
+    if (reason != pb::EVICTION_REASON_NONE && !is_outlier) {
+      deadline_ = std::min(deadline_, health.outlier_since + kComparisonInterval);
+    }
+    if (!is_outlier || (has_stalls && history.burst_times[0] > now - kRelapseWindow &&
+                        now - health.stalling_since < kBurstDurationMax)) {
       continue;
     }
-    if (now - health.outlier_since < kComparisonInterval) {
-      deadline_ = std::min(deadline_, health.outlier_since + kComparisonInterval);
-    } else if (evicted_count < evicted_count_max ||
-               end_oldest_eviction(nodes, now - kHealthReportLifetime)) {
-      evicted_count = std::min(evicted_count + 1, evicted_count_max);
+    health.noisy_at = now;
+    // An arena's other two replicas mask a simulator's stalls.
+    if (health.eviction.reason() == pb::EVICTION_REASON_NONE && evicted_count < evicted_count_max &&
+        (!has_stalls || node->description().role() != pb::NODE_ROLE_SIMULATOR)) {
+      ++evicted_count;
       has_changed = true;
-      health.eviction.set_reason(reason == pb::EVICTION_REASON_STALLS && is_cpu_stolen
-                                     ? pb::EVICTION_REASON_STOLEN_CPU
-                                     : reason);
+      health.eviction.set_reason(has_stalls && is_cpu_stolen ? pb::EVICTION_REASON_STOLEN_CPU
+                                                             : reason);
       health.eviction.set_count(health.eviction.count() + 1);
       record_coverage("controller.eviction");
       spdlog::warn("evicting node_id={} for reason={}: {}", node_id,
@@ -190,8 +240,62 @@ bool OutlierDetector::update_role(const Nodes& nodes, Instant now) {
   return has_changed;
 }
 
-bool OutlierDetector::end_oldest_eviction(const Nodes& nodes, Instant time) {
+bool OutlierDetector::update_noisy_nodes(const Nodes& nodes, RoleHistory& history, Instant now) {
+  std::vector<std::pair<float, NodeId>> shares;
+  size_t noisy_count = 0;
+  for (const pb::NodeEntry* node : nodes) {
+    const NodeId node_id{node->description().node_id()};
+    const auto entry = nodes_.find(node_id);
+    shares.emplace_back(entry == nodes_.end() ? 0 : entry->second.mean_stall_share, node_id);
+    if (entry != nodes_.end() && entry->second.eviction.is_noisy()) {
+      ++noisy_count;
+    } else if (node->description().role() == pb::NODE_ROLE_SEQUENCER &&
+               !check_sequencer_capacity(*node)) {
+      history.saturated_at = now;
+    }
+  }
+  std::ranges::sort(shares);
+  const float threshold =
+      std::max(kNoisyShareMin, kNoisyMedianFactor * shares[(shares.size() - 1) / 2].first);
+  // The noisiest candidate and the quietest noisy node.
+  auto candidate = nodes_.end();
+  auto quietest = nodes_.end();
+  for (const auto& [share, node_id] : shares) {
+    const auto entry = nodes_.find(node_id);
+    if (entry == nodes_.end()) {
+      continue;
+    }
+    NodeHealth& health = entry->second;
+    if (share > threshold) {
+      health.noisy_at = now;
+    }
+    if (!health.eviction.is_noisy()) {
+      candidate = health.noisy_at > now - kMeanWindow ? entry : candidate;
+    } else if (quietest == nodes_.end()) {
+      quietest = entry;
+    }
+  }
+  // Saturated sequencers need all their peers.
+  const size_t noisy_count_max = history.saturated_at > now - kRelapseWindow ? 0 : nodes.size() / 3;
+  if (candidate != nodes_.end() && noisy_count < noisy_count_max) {
+    set_noisy(candidate->first, candidate->second.eviction, true);
+    return true;
+  }
+  if (quietest != nodes_.end() &&
+      (noisy_count > (noisy_count_max == 0 ? 0 : (nodes.size() + 2) / 3) ||
+       (candidate != nodes_.end() &&
+        candidate->second.mean_stall_share >
+            std::max(kNoisyShareMin,
+                     kNoisyReplacementFactor * quietest->second.mean_stall_share)))) {
+    set_noisy(quietest->first, quietest->second.eviction, false);
+    return true;
+  }
+  return false;
+}
+
+void OutlierDetector::end_oldest_eviction(const Nodes& nodes) {
   auto oldest = nodes_.end();
+  Instant time = kNever;
   for (const pb::NodeEntry* node : nodes) {
     const auto entry = nodes_.find({node->description().node_id()});
     if (entry != nodes_.end() && entry->second.eviction.reason() != pb::EVICTION_REASON_NONE &&
@@ -203,7 +307,6 @@ bool OutlierDetector::end_oldest_eviction(const Nodes& nodes, Instant time) {
   if (oldest != nodes_.end()) {
     end_eviction(oldest->first, oldest->second.eviction);
   }
-  return oldest != nodes_.end();
 }
 
 bool OutlierDetector::expire_evictions(Instant now) {
@@ -216,13 +319,19 @@ bool OutlierDetector::expire_evictions(Instant now) {
       end_eviction(node_id, eviction);
       has_changed = true;
     } else if (eviction.count() > 0 && health.impaired_at <= now - kRelapseWindow) {
-      eviction.Clear();
+      eviction.clear_count();
+      has_changed = true;
+    }
+    if (eviction.is_noisy() && health.noisy_at <= now - kRelapseWindow) {
+      set_noisy(node_id, eviction, false);
       has_changed = true;
     }
   }
   std::erase_if(nodes_, [&](const auto& entry) {
     const NodeHealth& health = entry.second;
-    return health.eviction.count() == 0 && health.reported_at <= now - kHealthReportLifetime &&
+    return health.eviction.count() == 0 && !health.eviction.is_noisy() &&
+           health.mean_stall_share < kNoisyShareMin / 100 &&
+           health.reported_at <= now - kHealthReportLifetime &&
            health.disconnections.count_outages(now) == 0;
   });
   return has_changed;

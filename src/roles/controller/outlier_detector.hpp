@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -10,7 +11,8 @@
 namespace tickarena {
 
 /// Evicts the nodes whose health is much worse than that of their role's median, and lets them
-/// return (journal/slow-nodes.md). Performs no I/O.
+/// return (journal/slow-nodes.md). Marks the sequencers and simulators that stall most as noisy
+/// (journal/control-loops.md). Performs no I/O.
 class OutlierDetector {
  public:
   /// A node returns after this long without symptoms. Each relapse doubles it.
@@ -26,7 +28,7 @@ class OutlierDetector {
   [[nodiscard]] Instant get_deadline() const { return deadline_; }
   /// Returns true if an eviction has changed.
   bool update_evictions(const pb::ClusterMap& map, Instant now);
-  /// Leaves the entry of a node without recent evictions unchanged.
+  /// Leaves the entry of a node unchanged unless that is noisy or has recent evictions.
   void write_eviction(pb::NodeEntry& node) const;
 
  private:
@@ -38,8 +40,21 @@ class OutlierDetector {
     OutageHistory disconnections;
     pb::Eviction eviction;
     Instant outlier_since = kNever;
+    /// When the node became an outlier in its current series of stalls.
+    Instant stalling_since = kNever;
     /// When a symptom last exceeded its threshold.
     Instant impaired_at = Instant::min();
+    /// Over about a minute.
+    float mean_stall_share = 0;
+    /// When the node last met a condition for Eviction.is_noisy.
+    Instant noisy_at = Instant::min();
+  };
+
+  struct RoleHistory {
+    /// The ends of the last two series of stalls that ended by themselves, the older one first.
+    std::array<Instant, 2> burst_times{Instant::min(), Instant::min()};
+    /// When a sequencer that is not noisy last had no room for another arena.
+    Instant saturated_at = Instant::min();
   };
 
   struct Symptoms {
@@ -51,9 +66,13 @@ class OutlierDetector {
   using Nodes = std::vector<const pb::NodeEntry*>;
 
   /// `nodes` are those of one role that are in service. Returns true after a change.
-  bool update_role(const Nodes& nodes, Instant now);
-  /// Ends the eviction among `nodes` whose symptoms are oldest, if they ended before `time`.
-  bool end_oldest_eviction(const Nodes& nodes, Instant time);
+  bool update_role(const Nodes& nodes, RoleHistory& history, Instant now);
+  bool update_noisy_nodes(const Nodes& nodes, RoleHistory& history, Instant now);
+  /// Follows the series of stalls of `health`, and records it in `history` if it was short.
+  static void track_stalls(NodeHealth& health, bool is_outlier, float stall_share,
+                           RoleHistory& history, Instant now);
+  /// Ends the eviction among `nodes` whose symptoms are oldest.
+  void end_oldest_eviction(const Nodes& nodes);
   bool expire_evictions(Instant now);
   [[nodiscard]] Symptoms get_symptoms(const pb::NodeEntry& node, Instant now) const;
   [[nodiscard]] static pb::EvictionReason find_reason(const Symptoms& symptoms,
@@ -61,7 +80,9 @@ class OutlierDetector {
 
   /// Has only the nodes with recent symptoms or evictions.
   std::map<NodeId, NodeHealth> nodes_;
+  std::map<pb::NodeRole, RoleHistory> role_histories_;
   Instant deadline_ = kNever;
+  Instant updated_at_{};
 };
 
 }  // namespace tickarena

@@ -19,24 +19,28 @@ constexpr Duration kCreationTimeout = 20s;
 constexpr size_t kSequencersPerMove = 4;
 /// A chain of handovers gains little, so it leaves out partitions with many students.
 constexpr double kChainedCostMax = 2;
-
-/// Returns what a move for balance must gain: the partition's cost, plus a share of its measured
-/// part, so that noise moves nothing.
-double get_move_threshold(const PlannedPartition& partition) {
-  constexpr double kNoiseShare = 0.5;
-  return partition.cost + kNoiseShare * (partition.cost - 1);
-}
+/// A move for balance must gain the partition's cost, plus this share of the measured part of its
+/// source's cost, so that changes of load move nothing and idle nodes end even.
+constexpr double kMoveMarginShare = 0.25;
+/// A noisy sequencer counts as leading this multiple of the mean leader cost in addition, which
+/// bounds what its peers take over.
+constexpr double kNoisePenaltyFactor = 2;
 
 class Planner {
  public:
   explicit Planner(PlannerInput input) : input_(std::move(input)) {
     for (const PlannedSequencer& sequencer : input_.sequencers) {
-      nodes_[sequencer.node_id] = {sequencer.zone, sequencer.state};
+      nodes_[sequencer.node_id] = {sequencer.zone, sequencer.state, sequencer.is_noisy,
+                                   sequencer.is_evicted, sequencer.is_busy};
     }
     for (const PlannedPartition& partition : input_.partitions) {
       count_partition(partition, 1);
     }
     reserve_nodes();
+    for (const auto& [node_id, node] : nodes_) {
+      noise_penalty_ += kNoisePenaltyFactor * node.leader_cost;
+    }
+    noise_penalty_ /= static_cast<double>(std::max<size_t>(count_live_nodes(), 1));
   }
 
   std::vector<PlannedPartition> plan() {
@@ -50,6 +54,7 @@ class Planner {
                  entry.second.state == SequencerState::kDown;
         });
     if (changes_.empty() && is_settled && input_.allows_rebalancing) {
+      adopt_successors();
       const size_t move_count_max = std::max<size_t>(1, count_live_nodes() / kSequencersPerMove);
       while (changes_.size() < move_count_max &&
              (move_member() || move_leader() || move_leader_chain())) {
@@ -62,8 +67,14 @@ class Planner {
   struct Node {
     std::string zone;
     SequencerState state = SequencerState::kLost;
+    bool is_noisy = false;
+    bool is_evicted = false;
+    bool is_busy = false;
     double member_cost = 0;
     double leader_cost = 0;
+    /// See kMoveMarginShare.
+    double member_margin = 0;
+    double leader_margin = 0;
 
     [[nodiscard]] bool is_alive() const {
       return state == SequencerState::kHealthy || state == SequencerState::kDegraded;
@@ -95,9 +106,12 @@ class Planner {
   }
 
   void count_partition(const PlannedPartition& partition, int increment) {
+    const double margin = increment * kMoveMarginShare * (partition.cost - 1);
     for (const NodeId node_id : partition.node_ids) {
       nodes_[node_id].member_cost += increment * partition.cost;
+      nodes_[node_id].member_margin += margin;
     }
+    nodes_[partition.node_ids.front()].leader_margin += margin;
     nodes_[partition.node_ids.front()].leader_cost += increment * partition.cost;
   }
 
@@ -138,10 +152,15 @@ class Planner {
     return best_id;
   }
 
-  /// Moves the live member with the lowest leader cost to the front.
+  double get_penalized_cost(NodeId node_id) {
+    return nodes_[node_id].leader_cost + (nodes_[node_id].is_noisy ? noise_penalty_ : 0);
+  }
+
+  /// Moves the live member with the lowest get_penalized_cost() to the front.
   void select_leader(std::vector<NodeId>& node_ids) {
     std::iter_swap(node_ids.begin(), std::ranges::min_element(node_ids, {}, [&](NodeId node_id) {
-                     return std::pair(!nodes_[node_id].is_alive(), nodes_[node_id].leader_cost);
+                     return std::tuple(!nodes_[node_id].is_alive(), nodes_[node_id].is_evicted,
+                                       get_penalized_cost(node_id));
                    }));
   }
 
@@ -237,7 +256,7 @@ class Planner {
         std::vector<NodeId> node_ids = partition.node_ids;
         std::erase(node_ids, old_id);
         const std::pair old_rank(count_zone_peers(old_id, node_ids), nodes_[old_id].member_cost);
-        const double threshold = get_move_threshold(partition);
+        const double threshold = partition.cost + nodes_[old_id].member_margin;
         // Spares a balanced cluster the search over all nodes.
         if ((old_rank.first == 0 || zones.size() == 1) &&
             lowest_cost + threshold >= old_rank.second) {
@@ -255,13 +274,31 @@ class Planner {
     return false;
   }
 
+  /// Keeps the members that lead in place of evicted ones, so that no leadership returns when an
+  /// eviction ends.
+  void adopt_successors() {
+    for (const PlannedPartition& partition : input_.partitions) {
+      std::vector<NodeId> node_ids = partition.node_ids;
+      const auto leader_id = std::ranges::find(node_ids, partition.leader_id);
+      if (nodes_[node_ids.front()].is_evicted && leader_id != node_ids.end() &&
+          !nodes_[*leader_id].is_evicted) {
+        std::iter_swap(node_ids.begin(), leader_id);
+        change_partition(partition, std::move(node_ids));
+      }
+    }
+  }
+
   bool move_leader() {
     for (const PlannedPartition& partition : input_.partitions) {
       std::vector<NodeId> node_ids = partition.node_ids;
       select_leader(node_ids);
-      if (nodes_[node_ids.front()].leader_cost + get_move_threshold(partition) <
-              nodes_[partition.node_ids.front()].leader_cost &&
-          !is_changed(partition)) {
+      const Node& source = nodes_[partition.node_ids.front()];
+      const Node& target = nodes_[node_ids.front()];
+      const double source_cost =
+          target.is_busy ? source.leader_cost : get_penalized_cost(partition.node_ids.front());
+      if (get_penalized_cost(node_ids.front()) + partition.cost + source.leader_margin <
+              source_cost &&
+          !source.is_evicted && !is_changed(partition)) {
         change_partition(partition, std::move(node_ids));
         return true;
       }
@@ -274,7 +311,8 @@ class Planner {
   bool move_leader_chain() {
     LedPartitions led_partitions;
     for (const PlannedPartition& partition : input_.partitions) {
-      if (partition.cost <= kChainedCostMax && !is_changed(partition)) {
+      if (partition.cost <= kChainedCostMax && !nodes_[partition.node_ids.front()].is_noisy &&
+          !is_changed(partition)) {
         led_partitions[partition.node_ids.front()].push_back(&partition);
       }
     }
@@ -290,8 +328,9 @@ class Planner {
     for (std::deque queue{source_id}; !queue.empty(); queue.pop_front()) {
       NodeId node_id = queue.front();
       const PlannedPartition* taken = taken_partitions[node_id];
-      const double cost =
-          taken == nullptr ? cost_limit : nodes_[node_id].leader_cost + get_move_threshold(*taken);
+      const double cost = taken == nullptr ? cost_limit
+                                           : nodes_[node_id].leader_cost + taken->cost +
+                                                 nodes_[source_id].leader_margin;
       if (cost < cost_limit) {
         for (; taken != nullptr; taken = taken_partitions[node_id]) {
           std::vector<NodeId> node_ids = taken->node_ids;
@@ -304,6 +343,7 @@ class Planner {
       for (const PlannedPartition* partition : led_partitions[node_id]) {
         for (const NodeId member_id : partition->node_ids) {
           if (cost - partition->cost < cost_limit && nodes_[member_id].is_alive() &&
+              !nodes_[member_id].is_noisy &&
               taken_partitions.emplace(member_id, partition).second) {
             queue.push_back(member_id);
           }
@@ -315,12 +355,13 @@ class Planner {
 
   PlannerInput input_;
   std::map<NodeId, Node> nodes_;
+  double noise_penalty_ = 0;
   std::vector<PlannedPartition> changes_;
 };
 
 }  // namespace
 
-double get_partition_cost(uint32_t live_arena_count, uint32_t commands_per_s) {
+double get_partition_cost(uint32_t live_arena_count, double commands_per_s) {
   // The entry of each tick costs as much as this many arenas or commands in it.
   constexpr double kLiveArenasPerUnit = 25;
   constexpr double kCommandsPerSecondPerUnit = 2'500;

@@ -23,6 +23,12 @@ struct PlannedSequencer {
   NodeId node_id;
   std::string zone;
   SequencerState state = SequencerState::kHealthy;
+  /// It leads only what its peers have no room for.
+  bool is_noisy = false;
+  /// It hands over its leaderships by itself. Implies is_noisy.
+  bool is_evicted = false;
+  /// It takes no leaderships for being quieter than a peer.
+  bool is_busy = false;
 };
 
 struct PlannedPartition {
@@ -35,6 +41,8 @@ struct PlannedPartition {
   bool is_pending = false;
   /// For how long a pending partition has been without a leader.
   Duration leaderless_duration{};
+  /// The present leader, or 0.
+  NodeId leader_id;
 
   bool operator==(const PlannedPartition&) const = default;
 };
@@ -57,12 +65,12 @@ struct PlannerInput {
 };
 
 /// Returns a partition's work relative to that of an idle one.
-[[nodiscard]] double get_partition_cost(uint32_t live_arena_count, uint32_t commands_per_s);
+[[nodiscard]] double get_partition_cost(uint32_t live_arena_count, double commands_per_s);
 
 /// Returns the partitions to create or change next: replacements of lost members first, then new
-/// partitions and new attempts at pending ones, and otherwise moves toward even costs: one per four
-/// sequencers. Members of a partition are in distinct zones where possible. Applied repeatedly, the
-/// result becomes empty.
+/// partitions and new attempts at pending ones, and otherwise moves toward even costs and quiet
+/// leaders: one per four sequencers. Members of a partition are in distinct zones where possible.
+/// Applied repeatedly, the result becomes empty.
 [[nodiscard]] std::vector<PlannedPartition> plan_partitions(PlannerInput input);
 
 }  // namespace tickarena

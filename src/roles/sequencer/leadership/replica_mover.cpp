@@ -38,10 +38,8 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
     return simulators.is_draining(replica.node_id);
   });
   const bool is_drain = source != replicas.end();
-  if (!is_drain && now >= next_move_time_ && move_evicted_replica(plan, now)) {
-    return;
-  }
-  if (now < next_move_time_ || (!is_drain && now < next_balance_time_)) {
+  if (now < next_move_time_ ||
+      (!is_drain && (move_second_noisy_replica(plan, now) || now < next_balance_time_))) {
     return;
   }
   const auto is_unreachable = [&](const MonitoredReplica& replica) {
@@ -60,8 +58,7 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
       return;
     }
   }
-  SimulatorDirectory::MoveSlot slot = simulators.acquire_move_slot();
-  if (!slot) {
+  if (!simulators.has_move_slot()) {
     return;
   }
   std::vector<NodeId> other_ids = plan.node_ids;
@@ -74,34 +71,49 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
   // A drain waits rather than stop the arena's frames.
   const bool needs_reachable_target =
       is_for_routers || (!is_unreachable(*source) && std::ranges::any_of(replicas, is_unreachable));
-  if (target_id && (!needs_reachable_target || !simulators.is_unreachable(*target_id))) {
+  if (target_id && (!needs_reachable_target || !simulators.is_unreachable(*target_id)) &&
+      add_learner(plan, *source, *target_id, /*is_urgent=*/is_drain || is_for_routers)) {
     record_coverage(is_drain ? "sequencer.move_for_drain" : "sequencer.move_for_balance");
-    plan.add_record(node_, *target_id).set_predecessor_id(source->replica_id.value);
-    move_slot_ = std::move(slot);
   }
 }
 
-bool ReplicaMover::move_evicted_replica(ReplicaSetPlan& plan, Instant now) {
+bool ReplicaMover::move_second_noisy_replica(ReplicaSetPlan& plan, Instant now) {
   const std::span<const MonitoredReplica> replicas = monitor_.get_replicas();
   SimulatorDirectory& simulators = node_.simulators;
-  const auto source = std::ranges::find_if(replicas, [&](const MonitoredReplica& replica) {
-    return simulators.is_evicted(replica.node_id);
-  });
-  SimulatorDirectory::MoveSlot slot =
-      source == replicas.end() ? nullptr : simulators.acquire_move_slot();
-  if (!slot) {
+  const auto is_noisy = [&](const MonitoredReplica& replica) {
+    return simulators.is_noisy(replica.node_id);
+  };
+  if (std::ranges::count_if(replicas, is_noisy) < 2 || !simulators.has_move_slot()) {
     return false;
   }
-  std::vector<NodeId> other_ids = plan.node_ids;
-  std::erase(other_ids, source->node_id);
-  const std::optional<NodeId> target_id = simulators.find_eviction_target(
-      {.arena_id = arena_id_, .tick_cost = plan.tick_cost, .occupied_node_ids = other_ids}, now);
-  if (target_id) {
-    record_coverage("sequencer.move_for_eviction");
-    plan.add_record(node_, *target_id).set_predecessor_id(source->replica_id.value);
-    move_slot_ = std::move(slot);
+  next_move_time_ = now + kMoveSpacing;
+  // The start varies, so that the noisy simulators lose equally many replicas.
+  const size_t first_index = mix_bits(arena_id_.value) + ++balance_round_;
+  for (size_t offset = 0; offset < replicas.size(); ++offset) {
+    const MonitoredReplica& source = replicas[(first_index + offset) % replicas.size()];
+    if (!is_noisy(source)) {
+      continue;
+    }
+    std::vector<NodeId> other_ids = plan.node_ids;
+    std::erase(other_ids, source.node_id);
+    const std::optional<NodeId> target_id = simulators.find_quiet_target(
+        {.arena_id = arena_id_, .tick_cost = plan.tick_cost, .occupied_node_ids = other_ids},
+        source.node_id, now);
+    if (target_id && add_learner(plan, source, *target_id, /*is_urgent=*/false)) {
+      record_coverage("sequencer.move_for_noise");
+      return true;
+    }
   }
-  return target_id.has_value();
+  return false;
+}
+
+bool ReplicaMover::add_learner(ReplicaSetPlan& plan, const MonitoredReplica& source,
+                               NodeId target_id, bool is_urgent) {
+  move_slot_ = node_.simulators.acquire_move_slot(target_id, is_urgent);
+  if (move_slot_) {
+    plan.add_record(node_, target_id).set_predecessor_id(source.replica_id.value);
+  }
+  return move_slot_ != nullptr;
 }
 
 void ReplicaMover::finish_move(ReplicaSetPlan& plan) const {

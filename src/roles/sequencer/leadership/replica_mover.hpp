@@ -4,7 +4,7 @@
 
 namespace tickarena {
 
-/// Moves one arena's replicas for balance or off a draining or evicted simulator.
+/// Moves one arena's replicas for balance, off a draining simulator, or off a second noisy one.
 ///
 /// A move adds a fourth replica as a learner. It counts only once it has caught up, and its
 /// predecessor leaves in the same change.
@@ -22,8 +22,10 @@ class ReplicaMover {
   void finish_move(ReplicaSetPlan& plan) const;
 
  private:
-  /// Returns true if it has started a move.
-  bool move_evicted_replica(ReplicaSetPlan& plan, Instant now);
+  /// Each returns true if it has started a move.
+  bool move_second_noisy_replica(ReplicaSetPlan& plan, Instant now);
+  bool add_learner(ReplicaSetPlan& plan, const MonitoredReplica& source, NodeId target_id,
+                   bool is_urgent);
 
   NodeContext& node_;
   ArenaId arena_id_;

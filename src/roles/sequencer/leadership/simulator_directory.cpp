@@ -32,6 +32,8 @@ constexpr Duration kRouterReportLifetime = 1s;
 
 /// Bounds the rebuilds that one sequencer's moves cause; a further move waits.
 constexpr long kMoveCountMax = 32;
+/// The same for the moves to one simulator that can wait, since its rebuilds delay its live ticks.
+constexpr long kTargetMoveCountMax = 2;
 /// A move for load must gain this share of the source's utilization, which exceeds its noise.
 constexpr double kMoveGainShareMin = 0.25;
 /// The chance of a move to an idle simulator. It rises with the source's utilization, since an
@@ -69,6 +71,7 @@ void SimulatorDirectory::update(Instant now) {
       simulator.used_core_count = node.load().replica_core_count();
       simulator.mean_used_core_count +=
           kReportWeight * (simulator.used_core_count - simulator.mean_used_core_count);
+      simulator.minute_used_core_count.add_sample(simulator.used_core_count, now);
       simulator.hot_count = node.load().hot_replica_count();
       // A report may predate a placement, so the estimates decay instead of being reset.
       simulator.unreported_core_count /= 2;
@@ -179,6 +182,17 @@ bool SimulatorDirectory::is_evicted(NodeId node_id) const {
   return tickarena::is_evicted(cluster_.find_node(node_id));
 }
 
+bool SimulatorDirectory::is_noisy(NodeId node_id) const {
+  return tickarena::is_noisy(cluster_.find_node(node_id));
+}
+
+bool SimulatorDirectory::adds_second_noisy_replica(const Simulator& simulator,
+                                                   const Request& request) const {
+  return is_noisy(simulator.node_id) &&
+         std::ranges::any_of(request.occupied_node_ids,
+                             [&](NodeId node_id) { return is_noisy(node_id); });
+}
+
 bool SimulatorDirectory::has_room(const Simulator& simulator, Duration tick_cost) {
   const double limit = kSimulatorUtilizationMax * simulator.core_count;
   return simulator.used_core_count + simulator.unreported_core_count +
@@ -186,11 +200,16 @@ bool SimulatorDirectory::has_room(const Simulator& simulator, Duration tick_cost
          limit;
 }
 
-std::optional<NodeId> SimulatorDirectory::find_eviction_target(const Request& request,
-                                                               Instant now) {
+std::optional<NodeId> SimulatorDirectory::find_quiet_target(const Request& request,
+                                                            NodeId source_id, Instant now) {
   const std::optional<NodeId> node_id = find_simulator(request, now);
-  return node_id && !is_evicted(*node_id) && !prevents_frames(simulators_.at(*node_id), request) &&
-                 has_room(simulators_.at(*node_id), request.tick_cost)
+  if (!node_id || is_noisy(*node_id)) {
+    return std::nullopt;
+  }
+  const Simulator& target = simulators_.at(*node_id);
+  return !prevents_frames(target, request) && has_room(target, request.tick_cost) &&
+                 (!shares_zone(target, request.occupied_node_ids) ||
+                  shares_zone(simulators_.at(source_id), request.occupied_node_ids))
              ? node_id
              : std::nullopt;
 }
@@ -223,7 +242,7 @@ double SimulatorDirectory::get_distance_penalty(const Simulator& simulator,
 
 std::optional<NodeId> SimulatorDirectory::find_simulator(const Request& request, Instant now) {
   std::optional<NodeId> best_node_id;
-  std::tuple<bool, bool, bool, bool, bool, double> best_rank;
+  std::tuple<bool, bool, bool, bool, bool, bool, double> best_rank;
   for (const auto& [node_id, simulator] : simulators_) {
     const bool is_last_resort = is_excluded(simulator, now);
     if ((is_last_resort && !request.allows_excluded) || !is_available(simulator, request)) {
@@ -239,6 +258,7 @@ std::optional<NodeId> SimulatorDirectory::find_simulator(const Request& request,
     const std::tuple rank(
         is_last_resort, node_id == request.avoided_node_id, prevents_frames(simulator, request),
         is_evicted(node_id), shares_zone(simulator, request.occupied_node_ids),
+        adds_second_noisy_replica(simulator, request),
         used_core_count / simulator.core_count + get_distance_penalty(simulator, request.arena_id));
     if (!best_node_id || rank < best_rank) {
       best_node_id = node_id;
@@ -262,6 +282,9 @@ double SimulatorDirectory::get_move_probability(const Request& request, const Si
   if (shares_zone(target, request.occupied_node_ids) != source_shares_zone) {
     return source_shares_zone && has_room ? kMoveProbabilityMin : 0;
   }
+  if (adds_second_noisy_replica(target, request)) {
+    return 0;
+  }
   const bool is_hot = request.tick_cost >= kHotTickCost;
   const double source_hot_share = std::max(source.hot_count, 1.0) / source.core_count;
   const double target_hot_share =
@@ -272,9 +295,19 @@ double SimulatorDirectory::get_move_probability(const Request& request, const Si
   if (is_hot && target_hot_share < source_hot_share && source.hot_count > 1 && has_room) {
     return kMoveProbabilityMax * (1 - 1 / source.hot_count);
   }
-  const double gain = source_utilization + get_distance_penalty(source, request.arena_id) -
-                      target_utilization - get_distance_penalty(target, request.arena_id);
+  const double distance_gain = get_distance_penalty(source, request.arena_id) -
+                               get_distance_penalty(target, request.arena_id);
+  const double gain = source_utilization + distance_gain - target_utilization -
+                      target.unreported_core_count / target.core_count;
   if (gain <= kMoveGainShareMin * source_utilization) {
+    return 0;
+  }
+  // Other tenants inflate a host's costs for seconds, so the last minute must show the gain too.
+  const double minute_utilization = source.minute_used_core_count.get_mean() / source.core_count;
+  if (source_utilization <= kSimulatorUtilizationMax &&
+      minute_utilization + distance_gain -
+              target.minute_used_core_count.get_mean() / target.core_count <=
+          kMoveGainShareMin * minute_utilization) {
     return 0;
   }
   return std::clamp(source_utilization, kMoveProbabilityMin, kMoveProbabilityMax) * gain /
@@ -309,8 +342,16 @@ std::optional<NodeId> SimulatorDirectory::draw_move_target(const Request& reques
   return target->node_id;
 }
 
-SimulatorDirectory::MoveSlot SimulatorDirectory::acquire_move_slot() const {
-  return move_slots_.use_count() <= kMoveCountMax ? move_slots_ : nullptr;
+bool SimulatorDirectory::has_move_slot() const {
+  return move_slots_.use_count() <= kMoveCountMax;
+}
+
+SimulatorDirectory::MoveSlot SimulatorDirectory::acquire_move_slot(NodeId target_id,
+                                                                   bool is_urgent) const {
+  const MoveSlot& target_slots = simulators_.at(target_id).move_slots;
+  return is_urgent || target_slots.use_count() <= kTargetMoveCountMax
+             ? std::make_shared<std::pair<MoveSlot, MoveSlot>>(move_slots_, target_slots)
+             : nullptr;
 }
 
 void SimulatorDirectory::add_placement(NodeId node_id, Duration tick_cost) {

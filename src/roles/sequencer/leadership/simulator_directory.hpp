@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/moving_average.hpp"
 #include "base/random.hpp"
 #include "cluster/cluster_client.hpp"
 #include "proto/watch.pb.h"
@@ -45,9 +46,12 @@ class SimulatorDirectory {
   /// hosted, or shares that node's cores.
   [[nodiscard]] bool has_room_for_rebuild(const Request& request, NodeId lost_id) const;
   [[nodiscard]] bool is_draining(NodeId node_id) const { return cluster_.is_draining(node_id); }
-  [[nodiscard]] bool is_evicted(NodeId node_id) const;
-  /// Returns a simulator for a replica that leaves an evicted one, if a healthy one has room.
-  [[nodiscard]] std::optional<NodeId> find_eviction_target(const Request& request, Instant now);
+  /// Returns true if `node_id` is noisy or evicted. Two replicas elsewhere mask its stalls.
+  [[nodiscard]] bool is_noisy(NodeId node_id) const;
+  /// Returns a simulator that is not noisy for the replica on `source_id`, if one has room and
+  /// keeps the arena's zones.
+  [[nodiscard]] std::optional<NodeId> find_quiet_target(const Request& request, NodeId source_id,
+                                                        Instant now);
   /// Returns true if the routers report that none reaches `node_id`, while they reach two other
   /// simulators. An arena with two replicas on such nodes delivers no frames.
   [[nodiscard]] bool is_unreachable(NodeId node_id) const;
@@ -58,8 +62,10 @@ class SimulatorDirectory {
   /// result is proportional to the imbalance, so that independent calls do not overshoot together.
   [[nodiscard]] std::optional<NodeId> draw_move_target(const Request& request, NodeId source_id,
                                                        Instant now);
-  /// Returns null if this node has too many moves in progress.
-  [[nodiscard]] MoveSlot acquire_move_slot() const;
+  [[nodiscard]] bool has_move_slot() const;
+  /// Requires has_move_slot(). Returns null if the move is not `is_urgent`, and this node has too
+  /// many to `target_id` in progress.
+  [[nodiscard]] MoveSlot acquire_move_slot(NodeId target_id, bool is_urgent) const;
 
   /// Counts a new replica on `node_id` until the node's own reports include it.
   void add_placement(NodeId node_id, Duration tick_cost);
@@ -73,9 +79,10 @@ class SimulatorDirectory {
     /// The last reported value.
     uint64_t cpu_set_id = 0;
     double core_count = 1;
-    /// The replicas' cores as last reported, and their moving average.
+    /// The replicas' cores as last reported, and their averages over seconds and over a minute.
     double used_core_count = 0;
     double mean_used_core_count = 0;
+    MovingAverage minute_used_core_count;
     double hot_count = 0;
     double unreported_core_count = 0;
     double unreported_hot_count = 0;
@@ -84,6 +91,8 @@ class SimulatorDirectory {
     Instant divergence_expires_at{};
     /// Since when every live router has reported that it has no link to this node.
     std::optional<Instant> unlinked_at;
+    /// Each move to this node holds a copy.
+    MoveSlot move_slots = std::make_shared<bool>();
   };
 
   struct RouterReport {
@@ -94,6 +103,10 @@ class SimulatorDirectory {
   void update_reachability(Instant now);
   /// Returns true if `simulator` and one of `request.occupied_node_ids` are both unreachable.
   [[nodiscard]] bool prevents_frames(const Simulator& simulator, const Request& request) const;
+  /// Returns true if `simulator` and one of `request.occupied_node_ids` are both noisy.
+  [[nodiscard]] bool adds_second_noisy_replica(const Simulator& simulator,
+                                               const Request& request) const;
+  [[nodiscard]] bool is_evicted(NodeId node_id) const;
   [[nodiscard]] bool is_available(const Simulator& simulator, const Request& request) const;
   [[nodiscard]] static bool has_room(const Simulator& simulator, Duration tick_cost);
   [[nodiscard]] bool is_excluded(const Simulator& simulator, Instant now) const;

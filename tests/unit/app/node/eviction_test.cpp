@@ -95,22 +95,55 @@ TEST_F(Eviction, SlowGatewayIsEvicted) {
   EXPECT_TRUE(has_eviction(gateway));
 }
 
-TEST(SimulatorEviction, ReplicasLeaveTwoSlowSimulatorsOfSixAndAThirdIsNotEvicted) {
+TEST(NoisySimulators, TwoSlowOnesOfSixShareNoArenaAndAThirdIsNotMarked) {
   ClassroomCluster test{1, {.simulator_count = 6}, 4};
   const auto simulators = test.cluster.select_nodes(NodeRole::kSimulator);
-  const auto count_replicas = [&](size_t index) {
-    return simulators[index]->node->get_cluster().get_load().replica_count();
+  const auto hosts_arena = [](const dst::SimulatedNode* node, ArenaId arena_id) {
+    return node->node->find_simulator()->find_replica_id(arena_id).has_value();
+  };
+  const auto find_entry = [&](const dst::SimulatedNode* node) {
+    return test.cluster.get_nodes()[0].node->get_cluster().find_node(node->config.node_id);
   };
   test.simulation.run_for(1s);
-  ASSERT_GT(count_replicas(0) + count_replicas(1), 0);
-  simulators[0]->machine->start_throttling(35ms, 50ms);
-  simulators[1]->machine->start_throttling(35ms, 50ms);
+  ClassroomCluster::Nodes hosts = simulators;
+  std::erase_if(hosts, [&](const auto* node) { return !hosts_arena(node, test.arena_ids[0]); });
+  ASSERT_EQ(hosts.size(), 3);
+  hosts[0]->machine->start_throttling(35ms, 50ms);
+  hosts[1]->machine->start_throttling(35ms, 50ms);
   test.simulation.run_for(3s);
-  EXPECT_EQ(count_replicas(0) + count_replicas(1), 0);
-  simulators[2]->machine->start_throttling(35ms, 50ms);
+  for (const ArenaId arena_id : test.arena_ids) {
+    EXPECT_FALSE(hosts_arena(hosts[0], arena_id) && hosts_arena(hosts[1], arena_id));
+  }
+  EXPECT_LT(test.measure_gap_ms(2s), 70);
+  EXPECT_TRUE(hosts_arena(hosts[0], test.arena_ids[0]) || hosts_arena(hosts[1], test.arena_ids[0]));
+  hosts[2]->machine->start_throttling(35ms, 50ms);
   test.simulation.run_for(3s);
-  EXPECT_FALSE(
-      is_evicted(simulators[3]->node->get_cluster().find_node(simulators[2]->config.node_id)));
+  EXPECT_FALSE(is_noisy(find_entry(hosts[2])));
+  for (const dst::SimulatedNode* host : hosts) {
+    EXPECT_FALSE(is_evicted(find_entry(host)));
+  }
+}
+
+TEST_F(Eviction, LeadershipStaysWithTheSuccessorWhenAnEvictionEnds) {
+  leader->machine->start_throttling(35ms, 50ms);
+  test.simulation.run_for(1s);
+  leader->machine->stop_throttling();
+  test.simulation.run_for(15s);
+  EXPECT_FALSE(has_eviction(leader));
+  EXPECT_EQ(leader->node->get_cluster().get_load().leader_count(),
+            test.cluster.find_leader(kControllerPartitionId) == leader ? 1 : 0);
+}
+
+TEST_F(Eviction, NoisiestSequencerLosesItsLeadershipsWithoutAnEviction) {
+  for (dst::SimulatedNode* node : test.cluster.select_nodes(NodeRole::kSequencer)) {
+    node->machine->start_throttling(25ms, node == leader ? 170ms : 1300ms);
+    test.simulation.run_for(70ms);
+  }
+  test.simulation.run_for(40s);
+  EXPECT_EQ(get_cluster().find_node(leader->config.node_id)->eviction().count(), 0);
+  for (const pb::PartitionEntry& partition : get_cluster().get_map().partitions()) {
+    EXPECT_NE(test.cluster.find_leader({partition.partition_id()}), leader);
+  }
 }
 
 TEST_F(Eviction, FrozenLeaderOfALiveArenaIsReplacedWithin110Ms) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/random.hpp"
 #include "cluster/cluster_health.hpp"
 #include "proto/controller.pb.h"
 #include "roles/sequencer/log_supervisor.hpp"
@@ -118,6 +119,33 @@ TEST_F(ControllerTest, AddedSequencerGetsFurtherPartitions) {
   start_node(7, pb::NODE_ROLE_SEQUENCER);
   simulation.run_for(5s);
   ASSERT_EQ(get_router_view().get_map().partitions_size(), 20);
+}
+
+TEST_F(ControllerTest, ErraticCommandRatesMoveNoPartition) {
+  struct RateInjector : ClusterObserver {
+    void add_load(pb::NodeReport& report) override {
+      for (uint32_t partition_id = 1; partition_id <= 16; ++partition_id) {
+        pb::PartitionLoad& load = *report.add_partition_loads();
+        load.set_partition_id(partition_id);
+        load.set_commands_per_s(random.draw_below(4) == 0 ? 20'000 : 0);
+      }
+    }
+    Random random{1};
+  };
+  const auto list_members = [&] {
+    std::vector<uint32_t> node_ids;
+    for (const pb::PartitionEntry& partition : get_router_view().get_map().partitions()) {
+      std::ranges::copy(partition.desired_node_ids(), std::back_inserter(node_ids));
+    }
+    return node_ids;
+  };
+  nodes[4].cluster->add_observer(nodes[4].machine->emplace<RateInjector>());
+  simulation.run_for(1min);
+  const std::vector<uint32_t> node_ids = list_members();
+  for (int second = 0; second < 60; ++second) {
+    simulation.run_for(1s);
+    ASSERT_EQ(list_members(), node_ids) << "second=" << second;
+  }
 }
 
 TEST_F(ControllerTest, RegisteredNodeCannotChangeItsRole) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/random.hpp"
@@ -40,6 +41,61 @@ int count_memberships(const PlannerInput& input, NodeId node_id) {
   return std::ranges::count_if(input.partitions, [&](const auto& partition) {
     return std::ranges::count(partition.node_ids, node_id) == 1;
   });
+}
+
+int count_leaderships(const PlannerInput& input, NodeId node_id) {
+  return std::ranges::count(input.partitions, node_id,
+                            [](const auto& partition) { return partition.node_ids[0]; });
+}
+
+TEST(PartitionPlanner, NoisySequencersLeadNothingUnlessTheirPeersAreBusy) {
+  for (const bool is_busy : {false, true}) {
+    PlannerInput input{.replication_factor = 5};
+    add_sequencers(input, 25, 1);
+    plan_until_stable(input);
+    for (PlannedSequencer& sequencer : input.sequencers) {
+      sequencer.is_noisy = sequencer.node_id.value % 3 == 0;
+      sequencer.is_busy = is_busy;
+    }
+    plan_until_stable(input);
+    for (const PlannedSequencer& sequencer : input.sequencers) {
+      const int count = count_leaderships(input, sequencer.node_id);
+      if (is_busy) {
+        EXPECT_EQ(count, 4);
+      } else {
+        EXPECT_NEAR(count, sequencer.is_noisy ? 0 : 6, sequencer.is_noisy ? 0 : 1);
+      }
+    }
+  }
+}
+
+TEST(PartitionPlanner, SuccessorOfAnEvictedLeaderBecomesTheDesiredOne) {
+  PlannerInput input{
+      .partitions = {{.partition_id = {1}, .node_ids = {{1}, {2}, {3}}, .leader_id = {1}}},
+      .partitions_per_sequencer = 0};
+  add_sequencers(input, 3, 3);
+  input.sequencers[0].is_noisy = input.sequencers[0].is_evicted = true;
+  EXPECT_TRUE(plan_partitions(input).empty());
+  input.partitions[0].leader_id = {3};
+  plan_until_stable(input);
+  EXPECT_EQ(input.partitions[0].node_ids.front(), NodeId{3});
+}
+
+TEST(PartitionPlanner, CostsThatVaryByAFifthMoveNothing) {
+  Random random(1);
+  PlannerInput input{.replication_factor = 5};
+  add_sequencers(input, 25, 1);
+  plan_until_stable(input);
+  for (int round = 0; round < 100; ++round) {
+    std::map<NodeId, double> factors;
+    for (PlannedPartition& partition : input.partitions) {
+      // A stall of the leader distorts the rates of all its partitions.
+      const auto factor =
+          factors.emplace(partition.node_ids.front(), 0.8 + 0.4 * random.draw_fraction()).first;
+      partition.cost = get_partition_cost(20, 5'400 * factor->second);
+    }
+    ASSERT_TRUE(plan_partitions(input).empty()) << "round=" << round;
+  }
 }
 
 TEST(PartitionPlanner, WaitsForEnoughSequencers) {

@@ -108,6 +108,31 @@ TEST_F(Placement, NewSimulatorTakesItsShareAndMovesThenStop) {
   EXPECT_FALSE(branches.contains("sequencer.move_for_balance"));
 }
 
+TEST_F(Placement, NewSimulatorGetsTwoLearnersAtOnceFromASequencer) {
+  start_cluster(3);
+  set_tick_cost(200us);
+  wake_arenas(40);
+  const NodeId new_id{kFirstSimulatorId.value + 3};
+  start_node(new_id);
+  simulators.at(new_id)->is_silent = true;
+  simulation.run_for(15s);
+  EXPECT_THAT(simulators.at(new_id)->replicas, SizeIs(2));
+}
+
+TEST_F(Placement, CostsThatRiseForSecondsMoveNoReplica) {
+  start_cluster(4);
+  set_tick_cost(200us);
+  wake_arenas(24);
+  simulation.run_for(20s);
+  branches.clear();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->tick_cost = 400us;
+    simulation.run_for(4s);
+    simulator->tick_cost = 200us;
+  }
+  EXPECT_FALSE(branches.contains("sequencer.move_for_balance"));
+}
+
 TEST_F(Placement, HotArenasThatWokeTogetherMoveApart) {
   start_cluster(6);
   wake_arenas(12);

@@ -1,0 +1,51 @@
+# Control loops on noisy hosts
+
+## Problem
+
+[At full size](time-at-full-size.md) every host loses CPU time, unevenly and in bursts. Five minutes had 83 evictions and 109 partition moves. At half that size, on 56 hosts,
+they had 63 evictions, 80 moves and 156 leader changes. Two of eight simulators were nearly empty, and the others had 400 learners for 3,000 replicas.
+The commit's p99 was 6 to 9 ms under leaders on quiet hosts, and 20 to 34 ms under those that lost 0.7 to 1.2 of 4 cores.
+
+[Eviction](slow-nodes.md) was built for one slow node among healthy ones. It acted on 330 ms of samples and forgot after 5 s.
+
+## Design
+
+| Loop | Mistake | Now |
+|---|---|---|
+| Eviction | Most symptoms were bursts, which ended before the work had moved | After two bursts of a role in 10 minutes, stalls must last 2 s. A quiet cluster still reacts in 40 ms |
+| Its limit | A further outlier released a node after 2 s, which bypassed the backoff | Removed |
+| Simulators | An emptied one has no symptoms, so it returned, was refilled and stalled again | None is emptied. An arena keeps at most one replica on noisy simulators, which the other two mask |
+| Leaders | They returned with the end of an eviction, and stayed on a node just below the threshold | The successor becomes the desired leader, and noisy sequencers lead nothing |
+| Partition costs | One sample of 250 ms, and a margin that scaled with the moved partition | A minute's mean, and a margin of a quarter of the source's measured cost |
+| Replica balance | Seconds of inflated costs moved replicas, 32 per sequencer to one target | The gain must also hold over a minute and after pending placements; two learners per sequencer and target |
+
+The controller derives "noisy" from the existing health reports. The mark lasts 10 minutes, and at its limit of a third it passes only to a node with three times the stalls, because
+a real host's stolen time changes severalfold from one half minute to the next. The mark is in the map, so it outlasts the controller's leader.
+
+It does not replace the eviction of sequencers. That acts within a second through the log's heartbeats, also while other sequencers are down, when the planner moves nothing.
+
+Leading four partitions took about 0.13 of a sequencer's main loop at half size, and following 0.22. So a noisy node's peers take at most about twice the mean, and none above 0.45.
+If one reaches the admission limit, all marks end for 10 minutes.
+
+Routers keep their eviction, with the rule for bursts: their students do not return, so they have no loop. Balancing of spectators counts viewers, which stalls do not change.
+
+## Measurements
+
+The deterministic simulation ran 25 sequencers with five members, 15 simulators and 50 arenas. Each three consecutive nodes shared a stall share between 0.4% and 15%, with
+stalls of 20 ms on average, and bursts of 0.5 s about every 7 s. The table has minutes 3 to 5 of seeds 1, 2 and 3. The new code also had the spread members that are described below.
+
+| Per minute | Before | After |
+|---|---|---|
+| Evictions | 25, 5, 11 | 0, 0, 0 |
+| Replica moves | 310, 10, 9 | 0.7, 0.3, 0.7 |
+| Leader changes | 44, 57, 124 | 21, 7, 22 |
+| Of those, the controller's moves | None; these partitions have few commands | 3.7, 0, 4 |
+| Share of the time in which a student's view was over 34 ms old | 0.32%, 0.36%, 0.71% | 0.32%, 0.16%, 0.37% |
+
+The controller's moves came from nodes near the threshold that were marked late. The other leader changes followed silences of over 80 ms: an election, and the return 3 s later.
+
+## Rejected: members with distant ids
+
+At full size, one quiet leader waited for two noisy followers with the next ids, which suggested shared physical machines. A stride through the ids keeps the number of member sets, and so of links.
+But on the 56 hosts, the stolen time of consecutive hosts was uncorrelated (r = -0.07 for 13 sequencers, -0.24 for 35 edges). A stride also spreads the controller's hosts over most partitions of a small
+cluster, so that their loss stops more than the controller; four tests rely on partitions without them.
