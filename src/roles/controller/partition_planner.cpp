@@ -37,7 +37,6 @@ class Planner {
       count_partition(partition, 1);
     }
     reserve_nodes();
-    order_live_nodes();
     for (const auto& [node_id, node] : nodes_) {
       noise_penalty_ += kNoisePenaltyFactor * node.leader_cost;
     }
@@ -106,23 +105,6 @@ class Planner {
     }
   }
 
-  /// Nodes with consecutive ids often share a physical machine, and stall together. So any run of
-  /// replication_factor nodes in this order is spread over the ids.
-  void order_live_nodes() {
-    std::vector<NodeId> node_ids;
-    for (const auto& [node_id, node] : nodes_) {
-      if (node.is_alive()) {
-        node_ids.push_back(node_id);
-      }
-    }
-    const size_t stride = std::max<size_t>(node_ids.size() / input_.replication_factor, 1);
-    for (size_t offset = 0; offset < stride; ++offset) {
-      for (size_t index = offset; index < node_ids.size(); index += stride) {
-        live_ids_.push_back(node_ids[index]);
-      }
-    }
-  }
-
   void count_partition(const PlannedPartition& partition, int increment) {
     const double margin = increment * kMoveMarginShare * (partition.cost - 1);
     for (const NodeId node_id : partition.node_ids) {
@@ -161,8 +143,8 @@ class Planner {
                         count_zone_peers(node_id, node_ids), nodes_[node_id].member_cost);
     };
     std::optional<NodeId> best_id;
-    for (const NodeId node_id : live_ids_) {
-      if (std::ranges::count(node_ids, node_id) == 0 &&
+    for (const auto& [node_id, node] : nodes_) {
+      if (node.is_alive() && std::ranges::count(node_ids, node_id) == 0 &&
           (!best_id || get_cost(node_id) < get_cost(*best_id))) {
         best_id = node_id;
       }
@@ -199,7 +181,9 @@ class Planner {
     }
   }
 
-  [[nodiscard]] size_t count_live_nodes() const { return live_ids_.size(); }
+  [[nodiscard]] size_t count_live_nodes() const {
+    return std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.is_alive(); });
+  }
 
   /// Requires as many live nodes as the replication factor.
   std::vector<NodeId> select_initial_members(bool prefers_healthy) {
@@ -371,8 +355,6 @@ class Planner {
 
   PlannerInput input_;
   std::map<NodeId, Node> nodes_;
-  /// See order_live_nodes(). The first of equal candidates becomes a member.
-  std::vector<NodeId> live_ids_;
   double noise_penalty_ = 0;
   std::vector<PlannedPartition> changes_;
 };

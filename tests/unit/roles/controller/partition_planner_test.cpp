@@ -48,27 +48,13 @@ int count_leaderships(const PlannerInput& input, NodeId node_id) {
                             [](const auto& partition) { return partition.node_ids[0]; });
 }
 
-TEST(PartitionPlanner, MembersHaveNoConsecutiveIdsAndFewPeers) {
-  PlannerInput input{.replication_factor = 5};
-  add_sequencers(input, 25, 1);
-  plan_until_stable(input);
-  std::set<std::set<NodeId>> member_sets;
-  for (const PlannedPartition& partition : input.partitions) {
-    member_sets.emplace(partition.node_ids.begin(), partition.node_ids.end());
-    for (const NodeId node_id : partition.node_ids) {
-      ASSERT_EQ(std::ranges::count(partition.node_ids, node_id.next()), 0);
-    }
-  }
-  EXPECT_EQ(member_sets.size(), 5);
-}
-
 TEST(PartitionPlanner, NoisySequencersLeadNothingUnlessTheirPeersAreBusy) {
   for (const bool is_busy : {false, true}) {
     PlannerInput input{.replication_factor = 5};
     add_sequencers(input, 25, 1);
     plan_until_stable(input);
     for (PlannedSequencer& sequencer : input.sequencers) {
-      sequencer.is_noisy = sequencer.node_id.value <= 8;
+      sequencer.is_noisy = sequencer.node_id.value % 3 == 0;
       sequencer.is_busy = is_busy;
     }
     plan_until_stable(input);
