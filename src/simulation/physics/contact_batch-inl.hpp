@@ -185,8 +185,9 @@ HWY_INLINE void load_geometry(ContactBatch<kPointCount>& batch, const State& sta
   // Its x holds both body indices, and the high half of its y the PairKind.
   const RowVectors contact =
       load_rows([&](uint32_t lane) { return &contacts[batch.contact_indices[lane]]; });
-  const IntVector offsets = shift_left<2>(contact.x);
-  std::memcpy(batch.offsets, &offsets, sizeof(offsets));
+  int32_t offsets[kLaneCount];
+  store_lanes(shift_left<2>(contact.x), offsets);
+  std::memcpy(batch.offsets, offsets, sizeof(offsets));
   const Mask has_two_points =
       shift_right<16>(contact.y) > static_cast<int32_t>(PairKind::kBoxes) - 1;
   const Manifold* const manifolds = graph.get_manifolds().data();

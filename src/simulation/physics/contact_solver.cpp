@@ -211,9 +211,9 @@ struct BatchFinisher {
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, State& state,
                              Workspace& workspace) const {
     // The pair's first field holds both body indices.
-    IntVector offsets;
-    std::memcpy(static_cast<void*>(&offsets), batch.offsets, sizeof(offsets));
-    store_rows({shift_right<2>(offsets), batch.tangent_impulse, batch.points[0].impulse,
+    int32_t offsets[kLaneCount];
+    std::memcpy(offsets, batch.offsets, sizeof(offsets));
+    store_rows({shift_right<2>(load_lanes(offsets)), batch.tangent_impulse, batch.points[0].impulse,
                 kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0},
                locate_pairs<&PairList::pairs>(state, workspace.graph, batch));
   }

@@ -46,23 +46,31 @@ HWY_EXPORT(get_lane_count);
 
 namespace {
 
-/// By the argument of select_kernel_target(); the last element is for all greater ones.
-using TargetTable = std::array<KernelTarget, 17>;
+/// Up to this many lanes, the 8 of AVX3_DL are faster than the 16 of AVX3 and than any other
+/// target.
+constexpr size_t kNarrowLaneCountMax = 64;
 
-/// Uses `widest_target` and the narrower ones.
-TargetTable make_target_table([[maybe_unused]] int64_t widest_target) {
+/// By the argument of select_kernel_target(); the last element is for all greater ones.
+using TargetTable = std::array<KernelTarget, kNarrowLaneCountMax + 2>;
+
+/// Uses `best_target` and the ones that it implies.
+TargetTable make_target_table([[maybe_unused]] int64_t best_target) {
   TargetTable table{};
 #if (HWY_TARGETS & (HWY_TARGETS - 1)) != 0
-  // Highway lists the targets from the best to the worst.
-  for (const int64_t target : get_targets()) {
+  const auto find_index = [](int64_t target) {
     hwy::ChosenTarget chosen;
     chosen.Update(target);
-    const KernelTarget index{static_cast<uint8_t>(chosen.GetIndex())};
-    const size_t lane_count = TICKARENA_DISPATCH(index, get_lane_count)();
-    if (target == widest_target) {
-      table.fill(index);
-    } else if (target > widest_target) {
-      std::fill_n(table.begin(), lane_count + 1, index);
+    return KernelTarget{static_cast<uint8_t>(chosen.GetIndex())};
+  };
+  table.fill(find_index(best_target));
+  if (best_target == HWY_AVX3_DL) {
+    table.back() = find_index(HWY_AVX3);
+    return table;
+  }
+  // Highway lists the targets from the best to the worst.
+  for (const int64_t target : get_targets()) {
+    if (const KernelTarget index = find_index(target); target > best_target) {
+      std::fill_n(table.begin(), TICKARENA_DISPATCH(index, get_lane_count)() + 1, index);
     }
   }
 #endif
@@ -97,7 +105,8 @@ Result<void> select_instruction_set(std::string_view name) {
   for (const int64_t target : get_targets()) {
     if (name == hwy::TargetName(target)) {
 #ifndef HWY_COMPILE_ONLY_STATIC
-      hwy::SetSupportedTargetsForTest(target);
+      // The frozen engines are not compiled for AVX3_DL.
+      hwy::SetSupportedTargetsForTest(target == HWY_AVX3_DL ? target | HWY_AVX3 : target);
 #endif
       get_target_table() = make_target_table(target);
       return {};

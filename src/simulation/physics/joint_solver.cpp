@@ -317,9 +317,10 @@ uint32_t export_joint_lane(Workspace& workspace, uint32_t joint_index, std::span
   const uint32_t lane = workspace.joint_lanes[joint_index] % kLaneCount;
   // get_lane() would first copy the whole vector.
   const auto read = [lane](const IntVector& vector) {
-    static_assert(sizeof(vector) == kLaneCount * sizeof(int32_t));
+    static_assert(sizeof(vector) == kLaneCount * kLaneStride * sizeof(int32_t));
     int32_t value = 0;
-    std::memcpy(&value, reinterpret_cast<const std::byte*>(&vector) + lane * sizeof(value),
+    std::memcpy(&value,
+                reinterpret_cast<const std::byte*>(&vector) + lane * kLaneStride * sizeof(value),
                 sizeof(value));
     return value;
   };

@@ -26,6 +26,7 @@ namespace tickarena::physics::HWY_NAMESPACE {
 #if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
 
 inline constexpr uint32_t kLaneCount = 1;
+inline constexpr uint32_t kLaneStride = 1;
 
 struct IntVector {
   IntVector() = default;
@@ -87,7 +88,11 @@ namespace hn = hwy::HWY_NAMESPACE;
 using Tag32 = hn::ScalableTag<int32_t>;
 using Tag64 = hn::ScalableTag<uint64_t>;
 
-inline constexpr uint32_t kLaneCount = hn::MaxLanes(Tag32());
+/// The 32-bit elements per lane. AVX3_DL is the target for narrow work: its lanes are the even
+/// elements, and the odd ones are arbitrary. A rounded product then takes three operations instead
+/// of nine (journal/engine-speed.md).
+inline constexpr uint32_t kLaneStride = HWY_TARGET == HWY_AVX3_DL ? 2 : 1;
+inline constexpr uint32_t kLaneCount = hn::MaxLanes(Tag32()) / kLaneStride;
 
 struct IntVector {
   IntVector() = default;
@@ -97,12 +102,6 @@ struct IntVector {
 };
 
 using Mask = hn::Mask<Tag32>;
-
-/// The even and the odd lanes, or on WebAssembly the lower and the upper ones: each target's
-/// widening multiplication yields those without a shuffle.
-struct WideVector {
-  hn::Vec<Tag64> first, second;
-};
 
 struct RowVectors {
   IntVector x, y, z, w;
@@ -126,9 +125,100 @@ HWY_INLINE Mask is_equal(IntVector a, IntVector b) { return hn::Eq(a.raw, b.raw)
 HWY_INLINE Mask mask_and(Mask a, Mask b) { return hn::And(a, b); }
 HWY_INLINE Mask mask_or(Mask a, Mask b) { return hn::Or(a, b); }
 HWY_INLINE IntVector select(Mask mask, IntVector yes, IntVector no) { return hn::IfThenElse(mask, yes.raw, no.raw); }
+HWY_INLINE IntVector multiply_narrow(IntVector a, IntVector b) { return hn::Mul(a.raw, b.raw); }
+// clang-format on
+
+HWY_INLINE hn::Vec<Tag64> clamp_wide(hn::Vec<Tag64> a, int64_t limit) {
+  const hn::ScalableTag<int64_t> tag;
+  return hn::BitCast(
+      Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a), hn::Set(tag, -limit)), hn::Set(tag, limit)));
+}
+
+/// Concatenates the rows of `lane` and of the lanes at the same position in the following blocks.
+template <typename Tag, typename Locator>
+HWY_INLINE hn::Vec<Tag> load_blocks(Tag tag, const Locator& get_address, uint32_t lane) {
+  if constexpr (hn::MaxLanes(Tag()) == 4) {
+    return hn::LoadU(tag, reinterpret_cast<const int32_t*>(get_address(lane)));
+  } else {
+    const hn::Half<Tag> half;
+    return hn::Combine(tag, load_blocks(half, get_address, lane + hn::MaxLanes(half) / kLaneStride),
+                       load_blocks(half, get_address, lane));
+  }
+}
+
+template <typename Tag, typename Locator>
+HWY_INLINE void store_blocks(Tag tag, hn::Vec<Tag> blocks, const Locator& get_address,
+                             uint32_t lane) {
+  if constexpr (hn::MaxLanes(Tag()) == 4) {
+    hn::StoreU(blocks, tag, reinterpret_cast<int32_t*>(get_address(lane)));
+  } else {
+    const hn::Half<Tag> half;
+    store_blocks(half, hn::LowerHalf(half, blocks), get_address, lane);
+    store_blocks(half, hn::UpperHalf(half, blocks), get_address,
+                 lane + hn::MaxLanes(half) / kLaneStride);
+  }
+}
+
+#if HWY_TARGET == HWY_AVX3_DL
+
+struct WideVector {
+  hn::Vec<Tag64> raw;
+};
+
+using LaneTag = hn::Rebind<uint32_t, Tag64>;
+
+// clang-format off
+HWY_INLINE hn::Vec<Tag64> cast_to_wide(IntVector a) { return hn::BitCast(Tag64(), a.raw); }
+HWY_INLINE IntVector get_low_halves(hn::Vec<Tag64> a) { return hn::BitCast(Tag32(), a); }
+HWY_INLINE WideVector operator+(WideVector a, WideVector b) { return {hn::Add(a.raw, b.raw)}; }
+HWY_INLINE WideVector operator-(WideVector a, WideVector b) { return {hn::Sub(a.raw, b.raw)}; }
+HWY_INLINE WideVector operator*(IntVector a, IntVector b) { return {hn::BitCast(Tag64(), hn::MulEven(a.raw, b.raw))}; }
+HWY_INLINE void store_lanes(IntVector a, int32_t* lanes) { hn::StoreU(hn::TruncateTo(LaneTag(), cast_to_wide(a)), LaneTag(), reinterpret_cast<uint32_t*>(lanes)); }
+HWY_INLINE IntVector load_lanes(const int32_t* lanes) { return get_low_halves(hn::PromoteTo(Tag64(), hn::LoadU(LaneTag(), reinterpret_cast<const uint32_t*>(lanes)))); }
+HWY_INLINE int32_t get_lane_max(IntVector a) { return hn::GetLane(hn::MaxOfLanes(Tag32(), hn::DupEven(a.raw))); }
+HWY_INLINE uint32_t get_lane_bits(Mask mask) { return _pext_u32(mask.raw, 0x5555); }
+// clang-format on
+
+template <int kBitCount>
+HWY_INLINE IntVector round_shift(WideVector a) {
+  const auto half = hn::Set(Tag64(), uint64_t{1} << (kBitCount - 1));
+  return get_low_halves(hn::ShiftRight<kBitCount>(hn::Add(a.raw, half)));
+}
+
+template <int kBitCount>
+HWY_INLINE IntVector round_shift_clamped(WideVector a, int32_t limit) {
+  return round_shift<kBitCount>({clamp_wide(a.raw, int64_t{limit} << kBitCount)});
+}
+
+template <typename Locator>
+HWY_INLINE RowVectors load_rows(const Locator& get_address) {
+  const auto even = cast_to_wide(load_blocks(Tag32(), get_address, 0));
+  const auto odd = cast_to_wide(load_blocks(Tag32(), get_address, 1));
+  const auto xy = hn::InterleaveLower(Tag64(), even, odd);
+  const auto zw = hn::InterleaveUpper(Tag64(), even, odd);
+  return {get_low_halves(xy), get_low_halves(hn::ShiftRight<32>(xy)), get_low_halves(zw),
+          get_low_halves(hn::ShiftRight<32>(zw))};
+}
+
+template <typename Locator>
+HWY_INLINE void store_rows(const RowVectors& rows, const Locator& get_address) {
+  const auto xy = cast_to_wide(hn::OddEven(hn::DupEven(rows.y.raw), rows.x.raw));
+  const auto zw = cast_to_wide(hn::OddEven(hn::DupEven(rows.w.raw), rows.z.raw));
+  store_blocks(Tag32(), hn::BitCast(Tag32(), hn::InterleaveLower(Tag64(), xy, zw)), get_address, 0);
+  store_blocks(Tag32(), hn::BitCast(Tag32(), hn::InterleaveUpper(Tag64(), xy, zw)), get_address, 1);
+}
+
+#else
+
+/// The even and the odd lanes, or on WebAssembly the lower and the upper ones: each target's
+/// widening multiplication yields those without a shuffle.
+struct WideVector {
+  hn::Vec<Tag64> first, second;
+};
+
+// clang-format off
 HWY_INLINE WideVector operator+(WideVector a, WideVector b) { return {hn::Add(a.first, b.first), hn::Add(a.second, b.second)}; }
 HWY_INLINE WideVector operator-(WideVector a, WideVector b) { return {hn::Sub(a.first, b.first), hn::Sub(a.second, b.second)}; }
-HWY_INLINE IntVector multiply_narrow(IntVector a, IntVector b) { return hn::Mul(a.raw, b.raw); }
 HWY_INLINE void store_lanes(IntVector a, int32_t* lanes) { hn::StoreU(a.raw, Tag32(), lanes); }
 HWY_INLINE IntVector load_lanes(const int32_t* lanes) { return hn::LoadU(Tag32(), lanes); }
 HWY_INLINE int32_t get_lane_max(IntVector a) { return hn::GetLane(hn::MaxOfLanes(Tag32(), a.raw)); }
@@ -170,12 +260,9 @@ HWY_INLINE IntVector round_shift(WideVector a) {
 /// As round_shift(), but limits the magnitude of the result to `limit`.
 template <int kBitCount>
 HWY_INLINE IntVector round_shift_clamped(WideVector a, int32_t limit) {
-  const hn::ScalableTag<int64_t> tag;
-  const auto high = hn::Set(tag, int64_t{limit} << kBitCount);
-  const auto low = hn::Set(tag, -(int64_t{limit} << kBitCount));
+  const int64_t wide_limit = int64_t{limit} << kBitCount;
   return round_shift<kBitCount>(
-      {hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.first), low), high)),
-       hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.second), low), high))});
+      {clamp_wide(a.first, wide_limit), clamp_wide(a.second, wide_limit)});
 }
 
 /// Transposes each 4 x 4 block.
@@ -188,30 +275,6 @@ HWY_INLINE RowVectors transpose(const RowVectors& rows) {
           hn::BitCast(Tag32(), hn::InterleaveUpper(Tag64(), low_xy, low_zw)),
           hn::BitCast(Tag32(), hn::InterleaveLower(Tag64(), high_xy, high_zw)),
           hn::BitCast(Tag32(), hn::InterleaveUpper(Tag64(), high_xy, high_zw))};
-}
-
-/// Concatenates the rows of lanes `lane`, `lane` + 4, `lane` + 8 and so on.
-template <typename Tag, typename Locator>
-HWY_INLINE hn::Vec<Tag> load_blocks(Tag tag, const Locator& get_address, uint32_t lane) {
-  if constexpr (hn::MaxLanes(Tag()) == 4) {
-    return hn::LoadU(tag, reinterpret_cast<const int32_t*>(get_address(lane)));
-  } else {
-    const hn::Half<Tag> half;
-    return hn::Combine(tag, load_blocks(half, get_address, lane + hn::MaxLanes(half)),
-                       load_blocks(half, get_address, lane));
-  }
-}
-
-template <typename Tag, typename Locator>
-HWY_INLINE void store_blocks(Tag tag, hn::Vec<Tag> blocks, const Locator& get_address,
-                             uint32_t lane) {
-  if constexpr (hn::MaxLanes(Tag()) == 4) {
-    hn::StoreU(blocks, tag, reinterpret_cast<int32_t*>(get_address(lane)));
-  } else {
-    const hn::Half<Tag> half;
-    store_blocks(half, hn::LowerHalf(half, blocks), get_address, lane);
-    store_blocks(half, hn::UpperHalf(half, blocks), get_address, lane + hn::MaxLanes(half));
-  }
 }
 
 /// Loads the 16 bytes at `get_address(lane)` for each lane.
@@ -232,6 +295,7 @@ HWY_INLINE void store_rows(const RowVectors& rows, const Locator& get_address) {
   store_blocks(Tag32(), blocks.w.raw, get_address, 3);
 }
 
+#endif
 #endif
 
 }  // namespace tickarena::physics::HWY_NAMESPACE
