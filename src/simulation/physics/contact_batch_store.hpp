@@ -29,8 +29,8 @@ struct ContactBatchStore {
   /// By contact index, for the solved ones among the first `contact_count`.
   std::vector<ContactBatchAddress> contact_addresses;
   uint32_t contact_count = 0;
-  /// No contact has more iterations per pass.
-  int32_t iteration_count_max = 0;
+  /// Scratch memory of solve_contacts(), with room for all of `batch_addresses`.
+  std::vector<ContactBatchAddress> iterated_addresses;
 };
 
 }  // namespace tickarena::physics

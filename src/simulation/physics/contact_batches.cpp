@@ -24,8 +24,6 @@ HWY_INLINE void load_constants(ContactBatch<kPointCount>& batch, const State& st
   batch.compliance = stiffness.x;
   batch.iteration_count = stiffness.y;
   batch.iteration_count_max = get_lane_max(stiffness.y);
-  int32_t& iteration_count_max = workspace.contact_batches.iteration_count_max;
-  iteration_count_max = std::max(iteration_count_max, batch.iteration_count_max);
   load_geometry(batch, state, workspace.graph);
 }
 
@@ -166,7 +164,6 @@ void prepare_contacts(const State& state, Workspace& workspace) {
   store.batch_addresses.clear();
   store.byte_count = 0;
   store.contact_count = 0;
-  store.iteration_count_max = 0;
   // A batch has contacts of one color, and so at most one of each body.
   constexpr uint32_t kTypicalColorCount = 3;
   workspace.contact_target = select_kernel_target(std::min(
@@ -181,6 +178,7 @@ void prepare_new_contacts(const State& state, Workspace& workspace) {
     return;
   }
   grow_to(store.contact_addresses, store.contact_count);
+  grow_to(store.iterated_addresses, store.contact_count);
   store.batch_addresses.reserve(store.contact_addresses.size());
   const std::span<const ContactGraph::Group> groups = workspace.graph.build_groups(
       workspace.stiffness_selector.select_factors(state, workspace, first_index));

@@ -167,11 +167,12 @@ HWY_INLINE bool is_idle(const ContactBatch<kPointCount>& batch,
 /// the full speed.
 template <SolverPass kPass>
 struct BatchSolver {
+  /// Sets the bits of each change of an impulse in `change_bits`, and `is_iterated` to whether the
+  /// batch has a further iteration.
   template <int kPointCount>
-  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, SolverBody* bodies) const {
-    if (iteration >= batch.iteration_count_max) {
-      return;
-    }
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, SolverBody* bodies,
+                             IntVector& change_bits, bool& is_iterated) const {
+    is_iterated = batch.iteration_count_max > iteration + 1;
     if (kPass == SolverPass::kRelax && iteration == 0) {
       update_separations(batch, bodies);
     }
@@ -197,7 +198,9 @@ struct BatchSolver {
                solve_friction(batch, twists, changes, sum_normal_impulses(batch),
                               batch.tangent_impulse, dither),
                batch.tangent_impulse);
-    apply_impulses(batch, twists, changes, tangent_impulse - batch.tangent_impulse, bodies);
+    const IntVector tangent_change = tangent_impulse - batch.tangent_impulse;
+    change_bits = change_bits | changes[0] | changes[kPointCount - 1] | tangent_change;
+    apply_impulses(batch, twists, changes, tangent_change, bodies);
     batch.tangent_impulse = tangent_impulse;
   }
 
@@ -205,6 +208,32 @@ struct BatchSolver {
   WideVector dither;
   int32_t iteration = 0;
 };
+
+/// An iteration after one that has changed no impulse would repeat it, so omitting it changes no
+/// result.
+template <SolverPass kPass>
+HWY_INLINE void iterate_batches(Workspace& workspace, WideVector dither) {
+  ContactBatchStore& store = workspace.contact_batches;
+  SolverBody* const bodies = workspace.solver_bodies.data();
+  auto* const storage = store.storage.get_elements<std::byte>();
+  std::span<const ContactBatchAddress> addresses = store.batch_addresses;
+  ContactBatchAddress* const iterated_addresses = store.iterated_addresses.data();
+  for (int32_t iteration = 0; !addresses.empty(); ++iteration) {
+    IntVector change_bits = 0;
+    size_t iterated_count = 0;
+    for (const ContactBatchAddress address : addresses) {
+      bool is_iterated = false;
+      visit_batch(storage, address, BatchSolver<kPass>{dither, iteration}, bodies, change_bits,
+                  is_iterated);
+      iterated_addresses[iterated_count] = address;
+      iterated_count += is_iterated ? 1 : 0;
+    }
+    if (iterated_count == 0 || get_lane_bits(is_equal(change_bits, 0)) == (1U << kLaneCount) - 1) {
+      return;
+    }
+    addresses = {iterated_addresses, iterated_count};
+  }
+}
 
 struct BatchFinisher {
   template <int kPointCount>
@@ -304,14 +333,10 @@ void warm_start_batches(Workspace& workspace) {
 void solve_batches(const State& state, Workspace& workspace, SolverPass pass) {
   const WideVector dither =
       IntVector(compute_dither(state) >> (kUnitFractionBits - kFixedFractionBits)) * 1;
-  SolverBody* const bodies = workspace.solver_bodies.data();
-  const int32_t iteration_count = workspace.contact_batches.iteration_count_max;
-  for (int32_t iteration = 0; iteration < iteration_count; ++iteration) {
-    if (pass == SolverPass::kPush) {
-      for_each_batch(workspace, BatchSolver<SolverPass::kPush>{dither, iteration}, bodies);
-    } else {
-      for_each_batch(workspace, BatchSolver<SolverPass::kRelax>{dither, iteration}, bodies);
-    }
+  if (pass == SolverPass::kPush) {
+    iterate_batches<SolverPass::kPush>(workspace, dither);
+  } else {
+    iterate_batches<SolverPass::kRelax>(workspace, dither);
   }
   if (pass != SolverPass::kPush && has_island_projection(state)) {
     for_each_batch(workspace, BatchImpulseAccumulator());
