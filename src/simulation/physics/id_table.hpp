@@ -62,6 +62,11 @@ class IdTable {
   }
 
   [[nodiscard]] std::optional<uint32_t> find_index(Id id) const {
+    // This holds up to the lowest id that has been released, and so for most bodies.
+    if (const size_t position = id.value - size_t{1};
+        position < entries_.size() && entries_[position].id == id) [[likely]] {
+      return entries_[position].index;
+    }
     const auto entry = find_lower_bound(id);
     if (entry == entries_.end() || entry->id != id) {
       return std::nullopt;
@@ -77,13 +82,9 @@ class IdTable {
 
   void reserve(size_t count) { entries_.reserve(count); }
   void prefetch_header() const { prefetch_bytes(this, offsetof(IdTable, free_indices_)); }
-  /// Prefetches what find_index() searches, or the middle of a long range.
+  /// Prefetches what find_index() reads first.
   void prefetch_entry(Id id) const {
-    const std::span<const Entry> candidates = get_candidates(id);
-    constexpr size_t kShortRangeSizeMax = 4 * kCacheLineSize / sizeof(Entry);
-    prefetch_elements(candidates.size() <= kShortRangeSizeMax
-                          ? candidates
-                          : candidates.subspan(candidates.size() / 2, 1));
+    prefetch_line(entries_.data() + std::min<size_t>(id.value - size_t{1}, entries_.size()));
   }
 
  private:

@@ -84,9 +84,15 @@ class FlatMap {
 
  private:
   [[nodiscard]] size_t find_position(const Key& key) const {
-    return std::partition_point(entries_.begin(), entries_.end(),
-                                [&](const Entry& entry) { return entry.key < key; }) -
-           entries_.begin();
+    if (entries_.empty()) {
+      return 0;
+    }
+    // The branches of std::partition_point() would be mispredicted.
+    size_t position = 0;
+    for (size_t count = entries_.size(); count > 1; count -= count / 2) {
+      position += count / 2 * static_cast<size_t>(entries_[position + count / 2 - 1].key < key);
+    }
+    return position + static_cast<size_t>(entries_[position].key < key);
   }
 
   [[nodiscard]] bool has_key_at(size_t position, const Key& key) const {

@@ -53,29 +53,34 @@ void apply_drag(physics::BodyIndex index, physics::Vector2 target, physics::Engi
 void apply_holds(FlatMap<HoldKey, Hold>& holds, physics::Engine& engine) {
   using Entry = FlatMap<HoldKey, Hold>::Entry;
   const auto get_group = [](const Entry& entry) {
-    return std::pair(entry.key.kind, entry.key.body_id);
+    return uint64_t{static_cast<uint32_t>(entry.key.kind)} << 32 | entry.key.body_id.value;
   };
   // Forces come first, because a brake acts only on a body that is awake.
-  thread_local std::vector<Entry> entries;
-  entries.assign(holds.get_entries().begin(), holds.get_entries().end());
-  std::ranges::sort(entries, {}, get_group);
+  std::span<const Entry> entries = holds.get_entries();
+  if (!std::ranges::is_sorted(entries, {}, get_group)) {
+    thread_local std::vector<Entry> sorted_entries;
+    sorted_entries.assign(entries.begin(), entries.end());
+    std::ranges::sort(sorted_entries, {}, get_group);
+    entries = sorted_entries;
+  }
   for (auto entry = entries.begin(); entry != entries.end();) {
-    const auto group = get_group(*entry);
+    const uint64_t group = get_group(*entry);
+    const HoldKey key = entry->key;
     physics::NetForce sum;
     int64_t sender_count = 0;
     for (; entry != entries.end() && get_group(*entry) == group; ++entry, ++sender_count) {
       const Hold& hold = entry->value;
       sum = {sum.x + hold.vector.x, sum.y + hold.vector.y, sum.torque + hold.torque};
     }
-    const physics::BodyIndex index = *engine.find_body(group.second);
-    if (group.first == HoldKind::kForce) {
+    const physics::BodyIndex index = *engine.find_body(key.body_id);
+    if (key.kind == HoldKind::kForce) {
       engine.apply_net_force(index, sum);
       continue;
     }
     // A rover has one pair of wheels, and the sum of several drags would be unstable.
     const physics::Vector2 mean{physics::narrow(sum.x / sender_count),
                                 physics::narrow(sum.y / sender_count)};
-    if (group.first == HoldKind::kDrive) {
+    if (key.kind == HoldKind::kDrive) {
       engine.apply_drive(index, mean.x, mean.y);
     } else {
       apply_drag(index, mean, engine);
