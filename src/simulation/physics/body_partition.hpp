@@ -28,13 +28,16 @@ class BodyPartition {
   void unite(uint32_t index_a, uint32_t index_b) {
     const uint32_t root_a = find_root(index_a);
     const uint32_t root_b = find_root(index_b);
-    parents_[std::min(root_a, root_b)] = std::max(root_a, root_b);
+    // GCC compiles std::min() and std::max() to a branch here.
+    const uint32_t difference = (root_a - root_b) & (0 - static_cast<uint32_t>(root_a < root_b));
+    parents_[root_b + difference] = root_a - difference;
   }
 
   uint32_t find_root(uint32_t index) {
-    while (parents_[index] != index) {
+    // Most paths have up to two links, so the branch after those is predictable.
+    do {
       index = parents_[index] = parents_[parents_[index]];
-    }
+    } while (parents_[index] != index);
     return index;
   }
 

@@ -208,9 +208,10 @@ inline bool has_jointed_body(const State& state, ContactGraph::Contact contact) 
 }
 
 inline Fixed get_least_separation(ContactGraph::Contact contact, const Manifold& manifold) {
-  return get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1
-             ? manifold.first_point.separation
-             : std::min(manifold.first_point.separation, manifold.second_point.separation);
+  // A branch would be mispredicted in the lists of an island.
+  const std::array separations{manifold.first_point.separation, manifold.second_point.separation};
+  return std::min(separations[0],
+                  separations[get_point_count(static_cast<PairKind>(contact.pair_kind)) - 1]);
 }
 
 /// Returns the speed at which the centers approach along the normal.

@@ -11,7 +11,8 @@
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulation/physics/instruction_set.cpp"
 #include <hwy/foreach_target.h>
-#include <hwy/highway.h>
+
+#include "simulation/physics/simd_primitives-inl.hpp"
 
 namespace tickarena::physics::HWY_NAMESPACE {
 
@@ -20,7 +21,7 @@ int64_t get_kernel_target() {
 }
 
 size_t get_lane_count() {
-  return HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128 ? 1 : HWY_LANES(int32_t);
+  return kLaneCount;
 }
 
 }  // namespace tickarena::physics::HWY_NAMESPACE

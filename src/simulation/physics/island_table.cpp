@@ -37,11 +37,11 @@ inline void IslandTable::link_contact(const State& state, ContactGraph::Contact 
   Island& island = list_island(root);
   contact_roots_[contact_index] = root;
   island.contacts.push_front(contact_index, next_contact_indices_);
-  if (material.immovable_mask == 0) {
-    island.is_coupled = true;
-  } else if (const BodyIndex index = material.share_a == 0 ? contact.index_a : contact.index_b;
-             state.bodies[index].extent.inverse_gyration_radius != 0) {
-    // That field identifies a kinematic body without a cache miss for its properties.
+  island.is_coupled |= material.immovable_mask == 0;
+  // That field identifies a kinematic body without a cache miss for its properties.
+  if (const BodyIndex index = material.share_a == 0 ? contact.index_a : contact.index_b;
+      (state.bodies[index].extent.inverse_gyration_radius & material.immovable_mask) != 0)
+      [[unlikely]] {
     island.touches_kinematic_body = true;
     island.touches_turning_kinematic_body |=
         std::abs(state.bodies[index].motion.spin) > kTurningSpinMin;
@@ -64,10 +64,10 @@ void IslandTable::find_islands(const State& state, const ContactGraph& graph,
     islands_[index] = {};
   }
   for (const ContactGraph::Contact contact : contacts) {
-    if (get_material(state, contact).immovable_mask == 0 &&
-        !partition.have_equal_parents(contact.index_a, contact.index_b)) {
-      partition.unite(contact.index_a, contact.index_b);
-    }
+    // A contact with an immovable body unites the other one with itself, which needs no branch.
+    const int32_t share_a = get_material(state, contact).share_a;
+    const std::array indices{contact.index_a, contact.index_b};
+    partition.unite(indices[share_a == 0 ? 1 : 0], indices[share_a == kUnitOne ? 0 : 1]);
   }
   for (const uint16_t joint_index : joint_indices) {
     const Joint& joint = state.joints[joint_index];

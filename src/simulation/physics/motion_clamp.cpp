@@ -25,6 +25,24 @@ constexpr Fixed kJointOpeningMax = to_fixed(0.01);
 constexpr Fixed kDepthErrorMax = 16;
 constexpr int kSupportChainLengthMax = 64;
 
+/// Calls `visit` for the pairs that satisfy `is_selected`, without a branch on that predicate.
+template <typename Predicate, typename Visitor>
+void for_each_selected(std::span<const Pair> pairs, const Predicate& is_selected,
+                       const Visitor& visit) {
+  std::array<const Pair*, 256> selected_pairs;
+  for (size_t first = 0; first < pairs.size(); first += selected_pairs.size()) {
+    size_t count = 0;
+    for (const Pair& pair :
+         pairs.subspan(first, std::min(selected_pairs.size(), pairs.size() - first))) {
+      selected_pairs[count] = &pair;
+      count += is_selected(pair) ? 1 : 0;
+    }
+    for (const Pair* const pair : std::span(selected_pairs).first(count)) {
+      visit(*pair);
+    }
+  }
+}
+
 bool is_dynamic(const State& state, BodyIndex index) {
   return state.bounds[index].traits.dynamic_mask != 0;
 }
@@ -396,15 +414,19 @@ bool MotionClamp::clamp_motions(State& state, Workspace& workspace) {
   protruding_bodies.clear();
   state.unpaired_bodies.for_each([&](BodyIndex index) { enqueue_body(index); });
   for (const PairList& list : state.pair_lists) {
-    for (const Pair& pair : list.pairs) {
-      const MotionMargin a = margins_[pair.index_a];
-      const MotionMargin b = margins_[pair.index_b];
-      if (a.travel + b.travel > std::min(a.slack, b.slack) &&
-          (find_entry(state, workspace, pair.index_a, pair.index_b) ||
-           find_entry(state, workspace, pair.index_b, pair.index_a))) [[unlikely]] {
-        enqueue_body(is_dynamic(state, pair.index_a) ? pair.index_a : pair.index_b);
-      }
-    }
+    for_each_selected(
+        std::span(list.pairs),
+        [margins = margins_.data()](const Pair& pair) {
+          const MotionMargin a = margins[pair.index_a];
+          const MotionMargin b = margins[pair.index_b];
+          return a.travel + b.travel > std::min(a.slack, b.slack);
+        },
+        [&](const Pair& pair) {
+          if (find_entry(state, workspace, pair.index_a, pair.index_b) ||
+              find_entry(state, workspace, pair.index_b, pair.index_a)) [[unlikely]] {
+            enqueue_body(is_dynamic(state, pair.index_a) ? pair.index_a : pair.index_b);
+          }
+        });
   }
   sort_by_id(std::span(queue_).first(queue_end_), state.properties);
   for (uint32_t position = 0; position != queue_end_; ++position) {

@@ -90,6 +90,15 @@ HWY_INLINE PointVector rotate_extents(PointVector half_extents, PointVector rota
 
 /// Returns the power of two that brings `magnitude`, which is positive and below 2^30, into
 /// [2^29, 2^30). The exponent is at most 2 * `kBitCount` - 1.
+#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX3_DL
+template <int kBitCount = 16>
+HWY_INLINE IntVector find_normalizing_factor(IntVector magnitude) {
+  // Every processor with AVX-512 has this instruction, but Highway does not enable its intrinsic.
+  IntVector zero_count;
+  asm("vplzcntd %1, %0" : "=v"(zero_count.raw.raw) : "v"(magnitude.raw.raw));
+  return hn::Shl(IntVector(1).raw, clamp(zero_count - 2, 0, 2 * kBitCount - 1).raw);
+}
+#else
 template <int kBitCount = 16>
 HWY_INLINE IntVector find_normalizing_factor(IntVector magnitude, IntVector factor = 1) {
   const Mask is_small = magnitude < (kUnitOne >> kBitCount);
@@ -101,6 +110,7 @@ HWY_INLINE IntVector find_normalizing_factor(IntVector magnitude, IntVector fact
         select(is_small, shift_left_wrapping<kBitCount>(magnitude), magnitude), factor);
   }
 }
+#endif
 
 /// Returns 1 / sqrt(`square`) for a `square` in [1/4, 2]; both are in Q2.29. Newton's method from a
 /// piecewise linear estimate.
