@@ -64,7 +64,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [engine-locality](engine-locality.md): islands that distant bodies cannot change, and what that costs.
 - [world-rules](world-rules.md): the world's rules, state hash and scenes.
 - [engine-invariants](engine-invariants.md): keeping centers out of bodies, and bounds on regained energy and on ejection.
-- [engine-speed](engine-speed.md): digests, narrow kernels, single joints and the cost of a tick of engine version 4.
+- [engine-speed](engine-speed.md): digests, narrow kernels, single joints, lanes of 64 bits and the cost of a tick.
 - [energy-reserve](energy-reserve.md): bounding the work of position corrections.
 - [joint-projection](joint-projection.md): closing overloaded joints in the step in which they open.
 - [frozen-engines](frozen-engines.md): a replay-only copy of engine versions 1 to 3, and runs that exhaust each budget.

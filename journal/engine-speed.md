@@ -114,10 +114,53 @@ Three runs against 0.3.0, in wall time on two loaded cores at once, so that each
 In three runs, the 40 steps of `Limits.CrowdPulledIntoOneSpotHasBoundedContactsAndStaysEnclosed` took 39-41 ms each, and the slowest 50 ms.
 5,000 balls that roll at 1 m/s on 50 floors took 14-16 ms. The program behind the earlier 25 ms was not kept, so its scene may differ.
 
+## Lanes of 64 bits, and the ticks of a full cluster
+
+At full size the simulators took 55 to 68 cores against a roofline of 30. I replayed samples of the workloads from checkpoints, in batches of 16: 100 classrooms
+of `full_scale` after 90 s (156 awake bodies, 115 contacts and 15 joints each), 500 arenas of `school_day` (23 awake), the arena of `hot_arena` (2,350 awake) and a pile with
+300 rovers. All builds shared one core of a loaded Zen 5 EPYC, and every frame stayed identical.
+
+| Part of a classroom's tick of 110 to 170 us | Share of the time, about |
+|---|---|
+| Exact methods: `DirectSolver`, impacts, projection and mechanisms | 21% |
+| Contact kernels and their preparation | 17% |
+| Islands, methods, energy guard, motion clamp and sleep | 11% |
+| Frame encoding | 9% |
+| Body kernels; narrow phase; joint kernels | 7%; 6%; 5% |
+| Hash; prefetching; commands; broad phase | 3% each |
+
+Iterations after the first, mostly for engine 5's stiffer contacts, are 41% of the batches that are solved, with three lanes each. That is about 4% of the time.
+
+A dense vector needs nine operations for a rounded product, because the processor multiplies only the even elements. With one lane per 64 bits it needs three, and a transposition
+four instead of eight. Eight such lanes of AVX-512 thus cost less than four of SSE4, or one scalar lane. Highway's target AVX3_DL was unused, so it now has this layout.
+It replaces the scalar, SSE4 and AVX2 kernels on Ice Lake, Zen 4 and later processors, and serves up to 64 lanes of work. The price is a fifth compilation and determinism run.
+
+| Change; each row includes those above | `full_scale` | `school_day` | `hot_arena` | Pile |
+|---|---|---|---|---|
+| Lanes of 64 bits | 1.03x | 1.05-1.08x | 1.00-1.02x | 1.00-1.01x |
+| Later iterations visit only the batches that have them, and end when no impulse changes | 1.04x | 1.05-1.07x | 1.01-1.02x | 1.01-1.02x |
+| A body's id is first tried as its position; holds are searched without branches, and not sorted again | 1.04-1.05x | 1.07-1.09x | 1.04-1.05x | 1.02x |
+| No branch on data in the islands, the least separation and the clamp's test of pairs; `vplzcntd` normalizes | 1.06-1.08x | 1.08-1.10x | 1.04-1.05x | 1.02-1.03x |
+
+These are three runs. In an earlier one with every hardware thread busy, the first row gained 1.06x and 1.15x. There, limits of 8, 16, 64 and 256 lanes gave 1.10x, 1.13x, 1.15x and 1.14x for `school_day`;
+without a limit, the hot arena lost 4%. In the last row, profiles give 0.7% of a classroom's tick to the islands and separations, 0.6% to the clamp and 0.6% to `vplzcntd`.
+With AVX2, all changes gain 1.03x on both samples. `workshop` now takes 1.5 to 1.9 times as long as `classroom`, against 2.1 to 2.3 before on this processor.
+
+| Failed attempt | Result |
+|---|---|
+| Ending a pass when no impulse changes by 1 mm/s, which changes results | At most 0.7% of a classroom's tick |
+| A range coder without a carry flag per bit, and corrections from a copy of the body's state | None |
+| Prefetching the view's table for bodies that reuse an index, or the whole view again just before or after the step | 0.99-1.01x |
+| Loads instead of prefetches | 0.92-0.98x, and the readers were hardly faster: prefetches are not lost |
+| Inlining `compute_row_velocity`, the impact iteration and `verify_digest` | None |
+
+176 random command streams of versions 4 and 5 gave the hashes of the previous build in every step. At `-O0` the first version crashed in the frozen engines: the linker kept one definition of an inline function of Highway that depends on the set of targets. `simd_targets.hpp` renames it.
+
+What stands in the way of the roofline is the 660,000 instructions (with AVX2) of a classroom's tick, of which no function has over 14%. They include 8 factorizations, 2 rounds
+of impacts and 2 projections, which the [accuracy](../docs/physics.md#accuracy) needs. Running each arena's ticks consecutively, with warm caches, would by the profiles save only about a sixth.
+
 ## Not built
 
-- **Four lanes in the even halves of an AVX2 vector,** which needs three operations per product instead of nine. It would be a fifth
-  compilation of every kernel, for an estimated 4% of a small arena's tick.
 - **SIMD across mechanisms, and threads for one arena.** The rows need 128-bit products, and mechanisms share joint batches.
 - **Fewer iterations for a heap whose residual is small.**
 
