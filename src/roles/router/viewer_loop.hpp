@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <set>
 
 #include "cluster/auth/token.hpp"
@@ -23,10 +22,16 @@ class ViewerLoop final : private HttpHandler,
                          private RelayHost,
                          private Poller {
  public:
+  struct AudienceLoad {
+    ArenaId arena_id;
+    uint32_t viewer_count = 0;
+    uint32_t writes_per_frame = 0;
+  };
+
   /// Both pass their argument to the router's main loop.
   struct Callbacks {
     std::function<void(const FeedRequest&)> send_request;
-    std::function<void(std::map<ArenaId, uint32_t>)> report_viewer_counts;
+    std::function<void(std::vector<AudienceLoad>)> report_audiences;
   };
 
   /// A connection without a Subscribe message is closed after this time.

@@ -93,19 +93,20 @@ void ViewerLoop::sweep_viewers(Instant now) {
 }
 
 void ViewerLoop::sweep_audiences(Instant now) {
-  std::map<ArenaId, uint32_t> viewer_counts;
+  std::vector<AudienceLoad> loads;
   for (auto entry = audiences_.begin(); entry != audiences_.end();) {
     Audience& audience = (entry++)->second;
     const ArenaId arena_id = audience.arena_id;
     if (audience.viewer_count > 0) {
-      viewer_counts[arena_id] = audience.viewer_count;
+      loads.push_back(
+          {arena_id, audience.viewer_count, scheduler_.count_writes_per_frame(audience)});
     } else if (audience.standby_count == 0 && now >= audience.emptied_at + kAudienceLingerTime) {
       close_audience(arena_id);
     } else if (!std::exchange(audience.defers_frames, true)) {
       callbacks_.send_request({FeedRequest::Kind::kDeferFrames, arena_id});
     }
   }
-  callbacks_.report_viewer_counts(std::move(viewer_counts));
+  callbacks_.report_audiences(std::move(loads));
 }
 
 }  // namespace tickarena
