@@ -137,10 +137,10 @@ struct SegmentCounts {
 /// sockets, threads and files (src/runtime); tests run them on a seeded simulation
 /// (tests/support).
 ///
-/// All callbacks run on the loop's thread and never from inside a call to this interface, except
-/// for post_and_run(). Only that, post(), request_poll_at() and get_time() may be called from other
-/// threads. The loop and its task queues stop before its cores are destroyed, so callbacks may
-/// capture any object that lives as long as the node.
+/// All callbacks run on the loop's thread and never from inside a call to this interface. Only
+/// post(), request_poll_at() and get_time() may be called from other threads. The loop and its task
+/// queues stop before its cores are destroyed, so callbacks may capture any object that lives as
+/// long as the node.
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -198,9 +198,6 @@ class Environment {
 
   /// Runs `task` on this loop's thread, in posting order.
   virtual void post(Task task) = 0;
-  /// Calls `post_tasks`, which posts to this loop. If the loop is waiting for input, the calling
-  /// thread then runs those tasks and the pollers in its stead, which saves a wake-up.
-  virtual void post_and_run(const Task& post_tasks) { post_tasks(); }
   /// Runs the pollers at `deadline` or earlier. Unlike post(), it need not wake the loop now.
   virtual void request_poll_at(Instant /*deadline*/) {
     post([] {});

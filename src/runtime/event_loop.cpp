@@ -53,14 +53,6 @@ void EventLoop::wait_for_input(Instant deadline) {
   }
 }
 
-void EventLoop::post_and_run(const Task& post_tasks) {
-  reactor_.post_and_run(post_tasks, [this] {
-    const Instant deadline = run_pollers();
-    // The caller may have run the task with which stop() ends the wait.
-    return is_stopped_ ? Instant{} : deadline;
-  });
-}
-
 void EventLoop::stop() {
   is_stopped_ = true;
   reactor_.post([] {});

@@ -74,7 +74,6 @@ class EventLoop final : public Environment {
   }
 
   void post(Task task) override { reactor_.post(std::move(task)); }
-  void post_and_run(const Task& post_tasks) override;
   void request_poll_at(Instant deadline) override { reactor_.wake_at(deadline); }
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;
   FileSystem& get_file_system() override;

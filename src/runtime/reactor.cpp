@@ -42,10 +42,10 @@ Reactor::Socket::~Socket() {
 int Reactor::Socket::release_descriptor() {
   // close() alone does not leave the set while a forked child still has the descriptor.
   select_events({});
-  if (reactor_.is_running_inline_) {
-    reactor_.released_sockets_.push_back(this);
-  } else {
-    reactor_.discard_events(this);
+  for (epoll_event& event : reactor_.pending_events_) {
+    if (event.data.ptr == this) {
+      event.data.ptr = nullptr;
+    }
   }
   return std::exchange(descriptor_, -1);
 }
@@ -56,10 +56,6 @@ bool Reactor::Socket::select_events(Events events) {
   const uint32_t old_mask = std::exchange(event_mask_, mask);
   if (mask == old_mask) {
     return true;
-  }
-  if (events.is_edge_triggered) {
-    // This socket may have the address of a released one, and its events are not repeated.
-    std::erase(reactor_.released_sockets_, this);
   }
   // An empty mask would still report a hang-up, in every iteration.
   const int change = mask == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
@@ -118,26 +114,6 @@ void Reactor::post(Task task) {
   }
 }
 
-void Reactor::post_and_run(const Task& post_tasks, const std::function<Instant()>& poll) {
-  const std::unique_lock run_lock(inline_run_mutex_, std::try_to_lock);
-  std::unique_lock lock(mutex_);
-  const bool is_waiting = run_lock && std::exchange(needs_wake_up_, false);
-  lock.unlock();
-  post_tasks();
-  if (!is_waiting) {
-    return;
-  }
-  is_running_inline_ = true;
-  run_tasks();
-  const Instant deadline = poll();
-  is_running_inline_ = false;
-  lock.lock();
-  const bool has_tasks = !posted_tasks_.empty();
-  needs_wake_up_ = true;
-  lock.unlock();
-  wake_at(has_tasks ? Instant{} : deadline);
-}
-
 void Reactor::post_at(Instant time, Task task) {
   timed_tasks_.emplace(time, std::move(task));
   set_timer(time);
@@ -187,22 +163,9 @@ void Reactor::collect_events(bool may_wait) {
   const bool waits = needs_wake_up_ = may_wait && posted_tasks_.empty();
   lock.unlock();
   const int count = epoll_wait(epoll_.get(), events_.data(), kEventCountMax, waits ? -1 : 0);
-  const std::scoped_lock run_lock(inline_run_mutex_);
   pending_events_ = std::span(events_).first(std::max(count, 0));
-  for (const Socket* socket : released_sockets_) {
-    discard_events(socket);
-  }
-  released_sockets_.clear();
   lock.lock();
   needs_wake_up_ = false;
-}
-
-void Reactor::discard_events(const Socket* socket) {
-  for (epoll_event& event : pending_events_) {
-    if (event.data.ptr == socket) {
-      event.data.ptr = nullptr;
-    }
-  }
 }
 
 bool Reactor::dispatch_batch(bool may_wait) {
@@ -213,7 +176,7 @@ bool Reactor::dispatch_batch(bool may_wait) {
   for (const epoll_event& event : pending_events_) {
     const auto* socket = static_cast<const Socket*>(event.data.ptr);
     prefetch_object(socket);
-    if (socket != nullptr && socket->stream_id_ != StreamId{}) {
+    if (socket->stream_id_ != StreamId{}) {
       stream_ids.push_back(socket->stream_id_);
     }
   }

@@ -69,9 +69,6 @@ class Reactor {
 
   /// Tasks run in posting order. Thread-safe.
   void post(Task task);
-  /// Calls `post_tasks`. If another thread waits in dispatch_batch(), it stays asleep, and the
-  /// caller runs the posted tasks and then `poll`, which returns when that thread must wake.
-  void post_and_run(const Task& post_tasks, const std::function<Instant()>& poll);
   void post_at(Instant time, Task task);
   /// Ends a wait no later than at `deadline`. Thread-safe.
   void set_timer(Instant deadline);
@@ -90,7 +87,6 @@ class Reactor {
   static constexpr int kEventCountMax = 64;
 
   void collect_events(bool may_wait);
-  void discard_events(const Socket* socket);
   void handle_timer();
   bool run_tasks();
 
@@ -100,11 +96,6 @@ class Reactor {
   std::span<epoll_event> pending_events_;
   std::function<void(std::span<const StreamId>)> batch_observer_;
   std::vector<iovec> gathered_buffers_;
-  /// Those that left the set in post_and_run(). The waiting thread may have collected their events.
-  std::vector<const Socket*> released_sockets_;
-  /// Held throughout post_and_run(). A thread that ends its wait acquires it before it continues.
-  std::mutex inline_run_mutex_;
-  bool is_running_inline_ = false;
 
   /// A timerfd and an eventfd. They are edge-triggered, so neither is ever read.
   Socket timer_;

@@ -85,14 +85,6 @@ void ArenaFeed::set_frames_deferred(size_t loop_index, bool defers_frames) {
   }
 }
 
-void ArenaFeed::set_writes_per_frame(size_t loop_index, uint32_t write_count) {
-  for (LoopEntry& loop : loops_) {
-    if (loop.index == loop_index) {
-      loop.writes_per_frame = write_count;
-    }
-  }
-}
-
 void ArenaFeed::add_student() {
   has_had_student_ = true;
   select_sources();
@@ -334,9 +326,7 @@ void ArenaFeed::release_frames(Instant now) {
     closed_at_ = frame->get_closed_at().value_or(Instant::min());
     report_backlog(*frame, now);
     for (const LoopEntry& loop : loops_) {
-      PendingUpdates& updates = context_.pending_updates[loop.index];
-      updates.add_update(arena_id_, frame, loop.defers_frames);
-      updates.add_write_count(loop.defers_frames ? 0 : loop.writes_per_frame);
+      context_.pending_updates[loop.index].add_update(arena_id_, frame, loop.defers_frames);
     }
     relay_.publish_frame(*frame);
     ring_.add_frame(std::move(frame));

@@ -49,7 +49,6 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void remove_loop(size_t loop_index);
   /// See FeedRequest::Kind::kDeferFrames.
   void set_frames_deferred(size_t loop_index, bool defers_frames);
-  void set_writes_per_frame(size_t loop_index, uint32_t write_count);
   /// Students get frames straight from the replicas, which saves them a hop.
   void add_student();
   [[nodiscard]] bool is_in_state(protocol::StreamState state) const {
@@ -101,7 +100,6 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   struct LoopEntry {
     uint16_t index = 0;
     bool defers_frames = false;
-    uint32_t writes_per_frame = 0;
   };
 
   /// Discards all that stems from the previous generation, whose newest ticks may be abandoned.

@@ -3,12 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 
 #include "cluster/student_networks.hpp"
 #include "roles/router/feed_dispatcher.hpp"
 #include "roles/router/feed_load.hpp"
-#include "roles/router/inline_budget.hpp"
 #include "roles/router/viewer_loop.hpp"
 #include "roles/router/viewer_loop_queue.hpp"
 
@@ -71,7 +69,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     std::unique_ptr<ViewerLoopQueue> queue;
     /// Used only in the tasks of `queue`.
     std::unique_ptr<ViewerLoop> viewers;
-    std::vector<ViewerLoop::AudienceLoad> audiences;
+    std::map<ArenaId, uint32_t> viewer_counts;
   };
 
   void add_viewer_loop(Environment& event_loop, uint32_t loop_count) {
@@ -82,25 +80,16 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
               context_.environment.post(
                   [this, index, request] { feeds_.handle_request(index, request); });
             },
-        .report_audiences =
-            [this, index](std::vector<ViewerLoop::AudienceLoad> loads) {
-              context_.environment.post([this, index, loads = std::move(loads)]() mutable {
-                set_audiences(index, std::move(loads));
+        .report_viewer_counts =
+            [this, index](std::map<ArenaId, uint32_t> counts) {
+              context_.environment.post([this, index, counts = std::move(counts)]() mutable {
+                loops_[index].viewer_counts = std::move(counts);
               });
             }};
     loops_.push_back(
         {std::make_unique<ViewerLoopQueue>(event_loop),
          std::make_unique<ViewerLoop>(event_loop, token_authority_, quota_, session_links_,
                                       loop_count, std::move(callbacks))});
-  }
-
-  void set_audiences(size_t loop_index, std::vector<ViewerLoop::AudienceLoad> audiences) {
-    for (const ViewerLoop::AudienceLoad& audience : audiences) {
-      if (ArenaFeed* feed = feeds_.find_feed(audience.arena_id)) {
-        feed->set_writes_per_frame(loop_index, audience.writes_per_frame);
-      }
-    }
-    loops_[loop_index].audiences = std::move(audiences);
   }
 
   /// Adds the viewers of each loop from `loop_index` on to `answer`, and then sends it.
@@ -231,8 +220,8 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     load.set_is_overloaded(quota_.is_overloaded(context_.environment.get_time()));
     std::map<ArenaId, uint32_t> total_counts;
     for (const Loop& loop : loops_) {
-      for (const ViewerLoop::AudienceLoad& audience : loop.audiences) {
-        total_counts[audience.arena_id] += audience.viewer_count;
+      for (const auto& [arena_id, count] : loop.viewer_counts) {
+        total_counts[arena_id] += count;
       }
     }
     add_feed_load(feeds_, total_counts, context_.cluster, load);
@@ -247,37 +236,6 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     publish_handover_plan();
   }
 
-  void post_updates(size_t loop_index, Instant now) {
-    session_links_.post_acknowledgements(loop_index);
-    loops_[loop_index].queue->post([&viewers = *loops_[loop_index].viewers,
-                                    batch = context_.pending_updates[loop_index].take_updates(),
-                                    now]() mutable { viewers.apply_updates(batch, now); });
-  }
-
-  void deliver_updates(Instant now) {
-    inline_budget_.start_iteration(now);
-    boost::container::small_vector<size_t, 16> inline_loop_indexes;
-    for (size_t index = 0; index < loops_.size(); ++index) {
-      const PendingUpdates& updates = context_.pending_updates[index];
-      if (!updates.is_urgent()) {
-        continue;
-      }
-      if (inline_budget_.try_add_loop(updates.get_write_count())) {
-        inline_loop_indexes.push_back(index);
-      } else {
-        post_updates(index, now);
-      }
-    }
-    if (inline_loop_indexes.empty()) {
-      return;
-    }
-    const Instant started_at = context_.environment.get_time();
-    for (const size_t index : inline_loop_indexes) {
-      loops_[index].queue->post_and_run([&] { post_updates(index, now); });
-    }
-    inline_budget_.consume_time(context_.environment.get_time() - started_at);
-  }
-
   Instant poll() override {
     const Instant now = context_.environment.get_time();
     if (now >= next_advance_at_) {
@@ -289,8 +247,13 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       if (loops_[index].queue->check_progress(now) == ViewerLoopQueue::Progress::kResumed) {
         repeat_streams(index);
       }
+      if (PendingUpdates& updates = context_.pending_updates[index]; updates.is_urgent()) {
+        session_links_.post_acknowledgements(index);
+        loops_[index].queue->post([&viewers = *loops_[index].viewers,
+                                   batch = updates.take_updates(),
+                                   now]() mutable { viewers.apply_updates(batch, now); });
+      }
     }
-    deliver_updates(now);
     context_.outbox.flush(context_.network);
     return feeds_.is_empty() ? kNever : next_advance_at_;
   }
@@ -306,7 +269,6 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   FeedDispatcher dispatcher_{context_, feeds_, [this](NodeId leader_id, const pb::Presence& query) {
                                collect_presence(leader_id, query, 0);
                              }};
-  InlineBudget inline_budget_;
   bool is_draining_ = false;
   Instant next_advance_at_ = Instant::min();
 };

@@ -30,7 +30,6 @@ class SpectatorQueue {
   /// Call it before the first spectator is taken from get_viewers().
   void record_write();
 
-  [[nodiscard]] uint32_t get_ticks_per_write() const { return ticks_per_write_; }
   [[nodiscard]] ViewerList& get_viewers() { return viewers_; }
   /// Returns true if the first spectator should be written now.
   [[nodiscard]] bool is_due(Instant now) const;

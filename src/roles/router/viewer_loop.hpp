@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "cluster/auth/token.hpp"
@@ -22,16 +23,10 @@ class ViewerLoop final : private HttpHandler,
                          private RelayHost,
                          private Poller {
  public:
-  struct AudienceLoad {
-    ArenaId arena_id;
-    uint32_t viewer_count = 0;
-    uint32_t writes_per_frame = 0;
-  };
-
   /// Both pass their argument to the router's main loop.
   struct Callbacks {
     std::function<void(const FeedRequest&)> send_request;
-    std::function<void(std::vector<AudienceLoad>)> report_audiences;
+    std::function<void(std::map<ArenaId, uint32_t>)> report_viewer_counts;
   };
 
   /// A connection without a Subscribe message is closed after this time.

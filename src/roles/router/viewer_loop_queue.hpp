@@ -30,9 +30,6 @@ class ViewerLoopQueue {
     }
   }
 
-  /// See Environment::post_and_run().
-  void post_and_run(const Task& post_tasks) { viewer_loop_.post_and_run(post_tasks); }
-
   /// Call it in every iteration. Returns kResumed once after each stall.
   [[nodiscard]] Progress check_progress(Instant now);
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }

@@ -93,20 +93,19 @@ void ViewerLoop::sweep_viewers(Instant now) {
 }
 
 void ViewerLoop::sweep_audiences(Instant now) {
-  std::vector<AudienceLoad> loads;
+  std::map<ArenaId, uint32_t> viewer_counts;
   for (auto entry = audiences_.begin(); entry != audiences_.end();) {
     Audience& audience = (entry++)->second;
     const ArenaId arena_id = audience.arena_id;
     if (audience.viewer_count > 0) {
-      loads.push_back(
-          {arena_id, audience.viewer_count, scheduler_.count_writes_per_frame(audience)});
+      viewer_counts[arena_id] = audience.viewer_count;
     } else if (audience.standby_count == 0 && now >= audience.emptied_at + kAudienceLingerTime) {
       close_audience(arena_id);
     } else if (!std::exchange(audience.defers_frames, true)) {
       callbacks_.send_request({FeedRequest::Kind::kDeferFrames, arena_id});
     }
   }
-  callbacks_.report_audiences(std::move(loads));
+  callbacks_.report_viewer_counts(std::move(viewer_counts));
 }
 
 }  // namespace tickarena

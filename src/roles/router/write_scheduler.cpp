@@ -29,15 +29,6 @@ void WriteScheduler::reset_spectator_counts(AudienceMap& audiences) {
   small_audience_spectator_count_ = 0;
 }
 
-uint32_t WriteScheduler::count_writes_per_frame(const Audience& audience) const {
-  const uint32_t ticks_per_write =
-      (audience.is_large ? large_audiences_ : small_audiences_).get_ticks_per_write();
-  const uint32_t spectator_count =
-      std::min(audience.reading_spectator_count, audience.viewer_count);
-  return audience.viewer_count - spectator_count +
-         (spectator_count + ticks_per_write - 1) / ticks_per_write;
-}
-
 void WriteScheduler::add_frame(Audience& audience) {
   live_students_.splice(live_students_.end(), audience.current_viewers[kStudentPriority]);
   (audience.is_large ? large_audiences_ : small_audiences_).add_frame(audience);

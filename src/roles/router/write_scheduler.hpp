@@ -35,9 +35,6 @@ class WriteScheduler {
   /// Starts a recount of all spectators of `audiences`.
   void reset_spectator_counts(AudienceMap& audiences);
 
-  /// Returns the writes that follow a frame of `audience`, rounded up.
-  [[nodiscard]] uint32_t count_writes_per_frame(const Audience& audience) const;
-
   /// Queues the current viewers of `audience`, which has got a frame.
   void add_frame(Audience& audience);
   /// Queues the current viewers of `audience`, which has a new state.

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <latch>
@@ -64,52 +63,6 @@ TEST(Runtime, RunsAgainAfterATimeout) {
   EXPECT_FALSE(runtime->run_until([&] { return has_run; }, 1ms));
   runtime->get_environment().post([&] { has_run = true; });
   EXPECT_TRUE(runtime->run_until([&] { return has_run; }, kTimeout));
-}
-
-TEST(Runtime, TasksStayInOrderWhicheverThreadRunsThem) {
-  const auto runtime = Runtime::create({.event_loop_count = 2}).value();
-  Environment& other = runtime->get_environment(1);
-  runtime->run_until([] { return true; }, kTimeout);
-  const std::thread::id caller_id = std::this_thread::get_id();
-  std::atomic<int> inline_count = 0;
-  std::atomic<int> finished_count = 0;
-  const Instant deadline = other.get_time() + kTimeout;
-  int posted_count = 0;
-  while ((posted_count < 1000 || inline_count < 20) && other.get_time() < deadline) {
-    const Task task = [&, index = posted_count++] {
-      inline_count += std::this_thread::get_id() == caller_id ? 1 : 0;
-      EXPECT_EQ(finished_count++, index);
-    };
-    posted_count % 4 == 0 ? other.post(task) : other.post_and_run([&] { other.post(task); });
-    std::this_thread::sleep_for(posted_count % 3 * 20us);
-  }
-  while (finished_count < posted_count && other.get_time() < deadline) {
-    std::this_thread::sleep_for(1ms);
-  }
-  runtime->shut_down();
-  EXPECT_EQ(finished_count, posted_count);
-  EXPECT_GE(inline_count, 20);
-}
-
-TEST(Runtime, StopDuringAnInlineRunEndsTheWaitingLoop) {
-  const auto runtime = Runtime::create({}).value();
-  Environment& environment = runtime->get_environment();
-  const Instant deadline = environment.get_time() + kTimeout;
-  const std::thread::id caller_id = std::this_thread::get_id();
-  std::atomic<bool> is_waiting = false;
-  FunctionPoller poller([&] {
-    is_waiting = std::this_thread::get_id() == caller_id;
-    return kNever;
-  });
-  environment.add_poller(poller);
-  std::jthread thread([&] { runtime->run_until({}, kTimeout); });
-  while (!is_waiting) {
-    environment.post_and_run([] {});
-    std::this_thread::yield();
-  }
-  environment.post_and_run([&] { runtime->stop(); });
-  thread.join();
-  EXPECT_LT(environment.get_time(), deadline);
 }
 
 TEST(Runtime, LiveTaskRunsWhileEveryHeavyAndBackgroundThreadIsBusy) {
