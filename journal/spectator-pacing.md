@@ -61,9 +61,29 @@ Three runs each on 32 idle cores, on different days. Other changes lie between t
 | `class_period --tls` | Router cores; student p99 | 6.1-6.6; 22.4-32.3 ms | 5.0-5.1; 22.1-22.3 ms |
 | `hot_arena --tls` | The same | 4.0-4.4; 21.8-22.8 ms | 3.4-3.5; **24.3-24.6 ms** |
 
-So the students beside 20,000 spectators lost 2 ms. With 1,000 spectators (`hot_commands`) their p99 is 21.6-22.0 ms. The untested explanation is that
-a fifth of the audience is now written in one burst right after the students, and competes with their frames' receivers and their next commands. Try a delay of
-2 to 3 ms before that burst first.
+So the students beside 20,000 spectators lost 2 ms. With 1,000 spectators (`hot_commands`) their p99 is 21.6-22.0 ms.
+
+## The burst delayed other threads
+
+Each of 12 loops wrote 25 students, and then 333 spectators for 3 to 4 ms. I suspected commands that arrive meanwhile, but the burst ends 8 ms before the
+deadline, and sockets are read after every 20 of its writes. The stages showed something else: a tick's age p99 grew by 2.5 ms between verified and written, although
+a loop writes its students first. The kernel had queued woken threads behind a loop in its burst, with half of the 32 cores idle. That a yield cures it confirms this.
+
+`hot_arena --tls`, cut to 13 s with 6 s of warm-up, in three rounds. Times are p99 in ms.
+
+| Variant | Student | Spectator | Tick verified | Tick written to a student | Router cores |
+|---|---|---|---|---|---|
+| Unchanged | 24.5, 24.7, 23.8 | 91-92 | 5.7-6.9 | 8.1-9.6 | 3.3-3.8 |
+| **The burst starts 2 ms after its frame** | 21.4, 21.4, 21.0 | 93-94 | 5.6-6.0 | 5.7-6.1 | 3.5-3.8 |
+| `sched_yield` between two slices | 20.9, 21.2, 21.1 | 91 | 5.1-5.7 | 5.6-6.0 | 3.5-3.7 |
+| A scheduler slice of 0.3 ms for event loops (`sched_setattr`) | 23.4, 23.6, 23.6 | 92 | 5.2-5.5 | 7.8 | 3.4-3.5 |
+| CUBIC instead of the hosts' BBR, which paces with timers | 56 (CPUs stolen), 24.4, 24.2 | 91-92 | 5.9-6.4 | 9.0-9.2 | 3.5 |
+
+I chose the delay. A yield gains as much on idle cores, but gives a whole time slice to any busy neighbor, every 0.2 ms, just when the loop has a backlog.
+The delay costs a loop one more wake-up per frame, so it applies only from 200 spectators of one audience on a loop.
+
+What remains above the floor of 17.5 ms is mostly not the router's. A tick's mean age is 1.0 ms when committed, 1.7 when received, 3.7 when published, 4.0 when verified
+and 4.2 when written.
 
 ## Not built
 

@@ -20,14 +20,21 @@ void SpectatorQueue::record_write() {
   credit -= std::min(credit, ticks_per_write_);
 }
 
-bool SpectatorQueue::is_due(Instant now) const {
+Instant SpectatorQueue::get_deadline() const {
   if (viewers_.empty()) {
-    return false;
+    return kNever;
   }
   const Viewer& viewer = viewers_.front();
-  return viewer.audience->write_credit >= ticks_per_write_ ||
-         viewer.audience->ring.get_end_tick().value >= viewer.next_tick.value + ticks_per_write_ ||
-         has_waited(kWaitMax, now);
+  const Audience& audience = *viewer.audience;
+  const Instant timeout = get_wait_start(viewer) + kWaitMax;
+  if (audience.write_credit < ticks_per_write_ &&
+      audience.ring.get_end_tick().value < viewer.next_tick.value + ticks_per_write_) {
+    return timeout;
+  }
+  if (audience.reading_spectator_count < kBurstSpectatorCountMin || audience.ring.is_empty()) {
+    return Instant::min();
+  }
+  return std::min(timeout, audience.ring.get_newest_frame().get_verified_at() + kBurstDelay);
 }
 
 }  // namespace tickarena

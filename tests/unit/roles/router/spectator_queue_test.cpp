@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <iterator>
 
 #include "roles/router/frame_verifier.hpp"
 
@@ -54,11 +55,20 @@ class SpectatorQueueTest : public testing::Test {
     return tick_counts;
   }
 
-  std::vector<uint64_t> deliver_frame(TestAudience& target, Duration delay = kTickPeriod) {
+  /// Adds a frame after `delay`, and returns the writes that are due at once.
+  std::vector<uint64_t> add_frame(TestAudience& target, Duration delay) {
     now_ += delay;
     target.add_frame(now_);
     queue_.add_frame(target.audience);
     return write_due_spectators();
+  }
+
+  /// Returns the writes until kBurstDelay after a frame. All of that takes `duration`.
+  std::vector<uint64_t> deliver_frame(TestAudience& target, Duration duration = kTickPeriod) {
+    std::vector<uint64_t> tick_counts = add_frame(target, duration - SpectatorQueue::kBurstDelay);
+    now_ += SpectatorQueue::kBurstDelay;
+    std::ranges::copy(write_due_spectators(), std::back_inserter(tick_counts));
+    return tick_counts;
   }
 
   /// Returns the mean number of writes per spectator and second.
@@ -100,9 +110,30 @@ TEST_F(SpectatorQueueTest, EachFrameIsFollowedByWritesToAFifthOfItsOwnAudience) 
   }
 }
 
+TEST_F(SpectatorQueueTest, BurstStartsTwoMillisecondsAfterItsFrame) {
+  TestAudience target(200);
+  for (int tick = 0; tick < 20; ++tick) {
+    EXPECT_THAT(add_frame(target, kTickPeriod - 2ms), testing::IsEmpty());
+    ASSERT_EQ(queue_.get_deadline(), now_ + 2ms);
+    now_ += 2ms;
+    EXPECT_GE(write_due_spectators().size(), 40);
+  }
+}
+
+TEST_F(SpectatorQueueTest, FewerSpectatorsAreWrittenWithTheirFrame) {
+  TestAudience target(199);
+  EXPECT_EQ(add_frame(target, kTickPeriod).size(), 39);
+}
+
+TEST_F(SpectatorQueueTest, LateSpectatorsAreWrittenWithTheirFrame) {
+  TestAudience target(1'000);
+  ASSERT_THAT(add_frame(target, kTickPeriod), testing::IsEmpty());
+  EXPECT_EQ(add_frame(target, SpectatorQueue::kWaitMax).size(), 1'000);
+}
+
 TEST_F(SpectatorQueueTest, SpectatorsAreWrittenAtTheDeadlineIfFramesStop) {
   TestAudience target(100);
-  ASSERT_EQ(deliver_frame(target).size(), 20);
+  ASSERT_EQ(add_frame(target, kTickPeriod).size(), 20);
   ASSERT_EQ(queue_.get_deadline(), now_ + 76ms);
   now_ += 75ms;
   EXPECT_THAT(write_due_spectators(), testing::IsEmpty());
