@@ -96,7 +96,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [fan-out-peers](fan-out-peers.md): fan-out against uWebSockets, NATS and `ws`.
 - [other-transports](other-transports.md): why neither WebTransport nor TCP on AF_XDP is built.
 - [two-paths](two-paths.md): commands on the view's connection, and a standby against loss and frozen routers.
-- [fast-rebuilds](fast-rebuilds.md): checkpoints in the leader's memory, and replays that a class waits for.
+- [fast-rebuilds](fast-rebuilds.md): checkpoints in the leader's memory or on demand, and replays that a class waits for.
 - [control-loops](control-loops.md): evictions and moves that settle on noisy hosts, and leaders on the quiet ones.
 - [slow-nodes](slow-nodes.md): evicting slow, lossy and flapping nodes.
 - [reconnect-surges](reconnect-surges.md): TLS handshakes, overload and moving viewers.

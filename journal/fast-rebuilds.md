@@ -27,3 +27,38 @@ A similar run with engine version 4 had gaps of 1.8 and 2.6 s, and 130 refusals 
 judge a change. The untried one is to replay the arena with the least remaining work first, instead of giving each 4 ms in turn.
 
 On 32 idle cores, `overlapping_faults` passed in one run.
+
+## A checkpoint for each new replica
+
+Half of `full_scale` on 56 hosts lost a sequencer and a simulator together. On edge hosts without stolen CPU time, the slowest sampled command took 202 ms, and the
+p99 was back at its 50 ms a quarter of a second later. But the median then rose from 23 to 30 ms, and fell back only 5 s after the kill. The report's `recovery_s` of 9.8 says little
+there: on noisy hosts, unrelated commands of over 100 ms continue the series of outages.
+
+I first suspected new links and extra round trips. In the simulation, with 25 sequencers, 15 simulators, links on demand and 100 arenas, they explain nothing:
+
+| Round trip | Fault | Longest tick gap |
+|---|---|---|
+| 3 ms | Both killed | 37 ms |
+| 3 ms | Both frozen | 107 ms |
+| 25 ms | Both killed | 129 ms; 204 ms with three members and 45 simulators |
+
+Routers and simulators already link to every member of their partitions. A new leader's replicas fetch the ticks that the old one had not sent, which costs one
+round trip of about five. Pushing them with the assignment would save 3 ms, and was not built.
+
+What grows with the arenas is the replay. Stored checkpoints are about a second of computation apart, so a new replica replays half a second on average. The 400 replicas of a
+full-size simulator then cost 200 CPU seconds, by calculation, and each move for balance costs the same half second.
+
+| Option | Verdict |
+|---|---|
+| Delay the replica change until a checkpoint exists | Not built. A planned change would go stale, and fences would wait |
+| Start a round when a simulator disconnects | Not built. It does nothing for moves |
+| The new replica asks for the newest state, and the leader starts a round for it | Chosen. The leader answers with an error meanwhile, which the simulator already retries, so it keeps no request |
+
+The leader serves a state only once the log has verified its tick. So no later leader can need a hash that the replica has skipped. Releases before 0.5.0 lack that
+bound, which is why the request needs cluster version 6. Nobody waits for a round while the arena is held, or for more than 120 ticks.
+
+A replay is also a third opinion on two replicas that agree. It is kept wherever there is a doubt: after a fence or a tie, and for suspect ticks. It is lost for the
+ticks that two replicas ran alone while the third was down.
+
+With 41 arenas that had run for 30 s, a restarted simulator's rebuilds took 2.5 and 2.5 s of all simulators' background threads before, and 0.5 and 0.3 s after
+(alternating runs). The former grows with the time since the stored checkpoint, to 180 s. The machine was too busy to compare latencies.

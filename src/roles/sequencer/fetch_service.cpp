@@ -3,13 +3,38 @@
 #include <algorithm>
 
 #include "base/wire_fields.hpp"
+#include "history/records/history_chunk.hpp"
 #include "roles/sequencer/state/history_reader.hpp"
 
 namespace tickarena {
+namespace {
+
+/// A `last_tick` beyond the committed tick asks for a recent state, for a new replica.
+void serve_base_state(PartitionBlobs& blobs, const pb::ArenaRecord& arena, LiveArena* live_arena,
+                      Tick last_tick, const std::function<void(Result<pb::BaseState>)>& respond) {
+  if (last_tick > get_committed_tick(arena)) {
+    if (live_arena != nullptr && live_arena->request_recent_checkpoint()) {
+      // The simulator repeats the request.
+      respond(make_error(ErrorCode::kUnavailable, "a checkpoint of arena_id={} is in progress",
+                         arena.arena_id()));
+      return;
+    }
+    // A replica cannot report the ticks up to its base state, so no later leader may need them.
+    last_tick = get_verified_tick(arena);
+  }
+  if (const pb::BaseState* cached_state =
+          live_arena == nullptr ? nullptr
+                                : live_arena->get_checkpointer().find_cached_state(last_tick)) {
+    respond(*cached_state);
+  } else {
+    read_base_state(blobs, arena, last_tick, respond);
+  }
+}
+
+}  // namespace
 
 void serve_fetch(PeerNetwork& network, NodeId node_id, const pb::FetchRequest& request,
-                 PartitionBlobs& blobs, const pb::ArenaRecord& arena,
-                 const pb::BaseState* cached_state) {
+                 PartitionBlobs& blobs, const pb::ArenaRecord& arena, LiveArena* live_arena) {
   const Lane lane = request.tick_range().is_urgent() ? Lane::kLive : Lane::kBulk;
   auto respond = [&network, node_id, lane, incarnation = network.get_incarnation(node_id),
                   request_id = request.request_id()](int field_number, const Result<Bytes>& body) {
@@ -30,15 +55,13 @@ void serve_fetch(PeerNetwork& network, NodeId node_id, const pb::FetchRequest& r
     network.send_bytes(node_id, Channel::kReplica, message, lane);
   };
 
-  if (request.has_base_state() && cached_state != nullptr) {
-    respond(pb::FetchResponse::kBaseStateFieldNumber, cached_state->SerializeAsString());
-  } else if (request.has_base_state()) {
-    read_base_state(blobs, arena, {request.base_state().last_tick()},
-                    [respond](const Result<pb::BaseState>& state) {
-                      respond(
-                          pb::FetchResponse::kBaseStateFieldNumber,
-                          state.map([](const auto& value) { return value.SerializeAsString(); }));
-                    });
+  if (request.has_base_state()) {
+    serve_base_state(blobs, arena, live_arena, {request.base_state().last_tick()},
+                     [respond](const Result<pb::BaseState>& state) {
+                       respond(
+                           pb::FetchResponse::kBaseStateFieldNumber,
+                           state.map([](const auto& value) { return value.SerializeAsString(); }));
+                     });
   } else {
     read_history_page(blobs, arena,
                       {.first_tick = {std::max<uint64_t>(request.tick_range().first_tick(), 1)},

@@ -303,11 +303,8 @@ class Sequencer::Implementation final : private StateMachineProvider,
       send_fetch_error(node_.network, node_id, request.request_id(),
                        make_arena_not_found_error(arena_id).value());
     } else {
-      const LiveArena* live_arena = find_live_arena(arena_id);
       serve_fetch(node_.network, node_id, request, partition->second.get_blobs(), *arena,
-                  live_arena == nullptr ? nullptr
-                                        : live_arena->get_checkpointer().find_cached_state(
-                                              {request.base_state().last_tick()}));
+                  find_live_arena(arena_id));
     }
   }
 

@@ -74,8 +74,10 @@ void apply_fault(SeededFault fault, FrameProducer& producer) {
 std::shared_ptr<Replica> Replica::create(ReplicaServices& services, const ReplicaKey& key,
                                          const pb::ReplicaAssignment& assignment) {
   auto replica = std::make_shared<Replica>(services, key, assignment);
-  // A newer checkpoint would skip ticks whose hashes the leader still needs.
-  replica->fetch_base_state(replica->verified_tick_);
+  // A newer checkpoint may skip ticks whose hashes are still needed, unless the leader selects it.
+  replica->fetch_base_state(services.requests_recent_states && !assignment.is_suspect()
+                                ? Tick{UINT64_MAX}
+                                : replica->verified_tick_);
   return replica;
 }
 
@@ -157,6 +159,7 @@ void Replica::fetch_base_state(Tick last_tick) {
       key_, last_tick, [this](const std::shared_ptr<const pb::BaseState>& base_state) {
         fetch_id_.reset();
         base_state_ = base_state;
+        verified_tick_ = std::max(verified_tick_, Tick{base_state->tick()});
         advance();
       });
 }

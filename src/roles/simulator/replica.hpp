@@ -39,6 +39,8 @@ struct ReplicaServices {
   DivergenceDiagnoser diagnoser;
   /// Empty between uses.
   std::vector<TickInput> input_buffer;
+  /// Lets a new replica's leader select its base state, which needs kSecondClusterVersion.
+  bool requests_recent_states = false;
   /// Lets light replicas keep UnreportedHashes.
   bool defers_reports = false;
   /// Set by a replica that does, so that Replica::report_overdue_hashes() is called.
@@ -121,8 +123,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool has_run_tick_ = false;
   /// After the last job; 0 while the world is paused.
   uint32_t awake_body_count_ = 0;
-  /// At the first assignment. The replica reproduces the ticks up to it and reports the later ones.
-  const Tick verified_tick_;
+  /// At the first assignment, or the base state's tick if that is later. The replica reproduces the
+  /// ticks up to it and reports the later ones.
+  Tick verified_tick_;
   /// The newest tick that may have crashed earlier replicas, if the arena is suspect.
   const std::optional<Tick> last_suspect_tick_;
   /// Moving average.

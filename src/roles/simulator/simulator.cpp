@@ -247,6 +247,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
       record_coverage("simulator.rebuild_for_old_hashes");
     }
     release_replica(arena_id);
+    services_.requests_recent_states = cluster_.get_version() >= kSecondClusterVersion;
     replicas_[arena_id] = Replica::create(services_, key, assignment);
     load_reporter_.add_replica(assignment, environment_.get_time());
     partition_arena_ids_[get_partition_id(arena_id)].insert(arena_id);

@@ -21,6 +21,10 @@ constexpr uint64_t kIntervalTickCountMin = 5 * kTicksPerSecond;
 /// The same for a hot arena while its leader stays. A round costs about 1% of it.
 constexpr Duration kCachedReplayCostTarget = 300ms;
 constexpr uint64_t kCachedIntervalTickCountMin = 10;
+/// A new replica replays up to this many ticks without a round of its own.
+constexpr uint64_t kRecentTickCountMax = kTicksPerSecond;
+/// It waits this long for that round, and then starts from an older checkpoint.
+constexpr uint64_t kRequestTimeoutTickCount = 2 * kTicksPerSecond;
 constexpr uint64_t kRoundTimeoutTickCountMin = 3 * kTicksPerSecond;
 constexpr uint64_t kRoundTimeoutTickCountMax = 60 * kTicksPerSecond;
 /// Orders the check of an upload behind reads in the background queue.
@@ -50,6 +54,9 @@ bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimu
     add_upload(*upload);
   }
   const Tick checkpoint_tick = get_checkpoint_tick(arena_);
+  if (cached_states_.back().tick() != 0 && Tick{cached_states_.back().tick()} <= checkpoint_tick) {
+    cached_states_ = {};
+  }
   const Tick newest_tick = std::max(checkpoint_tick, Tick{cached_states_.back().tick()});
   const auto is_stored_round_due = [&] {
     return (checkpoint_tick < minimum_tick && tick >= minimum_tick) ||
@@ -65,7 +72,7 @@ bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimu
     is_stored = round_.is_stored || is_stored_round_due();
   } else {
     is_stored = is_stored_round_due();
-    if (!is_stored &&
+    if (!is_stored && newest_tick >= requested_tick_ &&
         (tick_cost < kHotTickCost ||
          tick.value - newest_tick.value < std::max<uint64_t>(kCachedReplayCostTarget / tick_cost,
                                                              kCachedIntervalTickCountMin))) {
@@ -75,6 +82,29 @@ bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimu
   }
   round_ = {.tick = tick, .is_stored = is_stored};
   return true;
+}
+
+bool Checkpointer::request_recent_checkpoint() {
+  // Only a replay of a disputed tick can show that the majority was wrong.
+  if (verifier_.has_diverged_replica() || verifier_.is_tied() ||
+      std::ranges::any_of(arena_.fences(), [&](const pb::FencedReplica& fence) {
+        return Tick{fence.tick()} > get_checkpoint_tick(arena_);
+      })) {
+    return false;
+  }
+  const Tick committed_tick = get_committed_tick(arena_);
+  const pb::BaseState* cached_state = find_cached_state(get_verified_tick(arena_));
+  const Tick newest_tick =
+      cached_state != nullptr ? Tick{cached_state->tick()} : get_checkpoint_tick(arena_);
+  // A request that has timed out is not renewed before some round has finished.
+  if (newest_tick >= requested_tick_ &&
+      committed_tick.value > std::max(newest_tick.value + kRecentTickCountMax,
+                                      requested_tick_.value + kRequestTimeoutTickCount)) {
+    record_coverage("sequencer.checkpoint_requested");
+    requested_tick_ = committed_tick;
+  }
+  return newest_tick < requested_tick_ &&
+         committed_tick.value < requested_tick_.value + kRequestTimeoutTickCount;
 }
 
 const pb::BaseState* Checkpointer::find_cached_state(Tick last_tick) const {

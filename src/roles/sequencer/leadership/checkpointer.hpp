@@ -15,8 +15,8 @@ namespace tickarena {
 /// the data once two agree, checks and stores it, and logs it; the other members then fetch it. A
 /// round that does not finish is repeated at a later tick.
 ///
-/// A hot arena has further rounds, whose checkpoints stay in this leader's memory and only shorten
-/// rebuilds.
+/// A hot arena, and one with a new replica, has further rounds. Their checkpoints stay in this
+/// leader's memory and only shorten rebuilds.
 class Checkpointer {
  public:
   /// Marks a replica as diverged in `verifier` if its digest differs from the verified one.
@@ -26,6 +26,9 @@ class Checkpointer {
   /// round. `tick_cost` is their computation per tick. `minimum_tick` asks for a checkpoint at or
   /// after that tick regardless of the schedule.
   [[nodiscard]] bool start_round_if_due(Tick tick, Duration tick_cost, Tick minimum_tick);
+  /// Makes a round due if a new replica would otherwise replay many ticks. Returns true while that
+  /// replica should wait for the round, which is for a bounded number of committed ticks.
+  [[nodiscard]] bool request_recent_checkpoint();
 
   void add_digest(NodeId node_id, const pb::CheckpointDigest& digest);
   /// Takes the data out of `upload`.
@@ -55,6 +58,8 @@ class Checkpointer {
   Round round_;
   /// Grows with each round that does not finish, so that a slow upload is not abandoned forever.
   uint64_t round_timeout_tick_count_;
+  /// A round is due until a checkpoint has this tick or a later one.
+  Tick requested_tick_;
   /// The newest is last. A replica that was assigned just before it needs the previous one.
   std::array<pb::BaseState, 2> cached_states_;
   Lifetime lifetime_;

@@ -294,6 +294,13 @@ bool LiveArena::should_checkpoint(Tick tick) {
   return checkpointer_.start_round_if_due(tick, tick_cost_, hibernation_tick_);
 }
 
+bool LiveArena::request_recent_checkpoint() {
+  return has_started_ && !is_ready_to_hibernate() &&
+         !supervisor_.get_monitor().is_quorum_disconnected() &&
+         !is_held(context_.node.environment.get_time()) &&
+         checkpointer_.request_recent_checkpoint();
+}
+
 void LiveArena::on_replicas_changed() {
   if (pending_change_ == PendingChange::kStop) {
     // The replicated sessions are gone, including any that opened while the record was in flight.

@@ -33,6 +33,8 @@ class LiveArena {
   void add_update(pb::SequencerEntry& entry, Instant now);
   /// Returns true if the replicas are to checkpoint the newly committed `tick`.
   [[nodiscard]] bool should_checkpoint(Tick tick);
+  /// As Checkpointer::request_recent_checkpoint(), but false while the arena waits for replicas.
+  [[nodiscard]] bool request_recent_checkpoint();
   [[nodiscard]] const Checkpointer& get_checkpointer() const { return checkpointer_; }
   /// Follows a committed replica change, hibernation or suspension.
   void on_replicas_changed();

@@ -125,6 +125,7 @@ void FakeSimulator::handle_response(const pb::FetchResponse& response) {
     if (response.has_base_state()) {
       const pb::BaseState& base = response.base_state();
       replica.base_tick = base.tick();
+      replica.reported_tick = replica.verified_tick = std::max(replica.verified_tick, base.tick());
       replica.states = {base.tick() == 0 ? hash_bytes(base.data())
                                          : std::stoull(decompress_blob(base.data()).value())};
     }
@@ -215,7 +216,8 @@ void FakeSimulator::advance_replica(ArenaId arena_id, Replica& replica) {
       request.mutable_tick_range()->set_first_tick(replica.get_tick() + 1);
       request.mutable_tick_range()->set_last_tick(replica.committed_tick);
     } else {
-      request.mutable_base_state()->set_last_tick(replica.verified_tick);
+      request.mutable_base_state()->set_last_tick(requests_recent_states ? UINT64_MAX
+                                                                         : replica.verified_tick);
     }
     network_.send(replica.leader_id, Channel::kReplica, message);
   }

@@ -59,6 +59,8 @@ class FakeSimulator final : public ClusterObserver, private PeerHandler {
   bool fails_scenes = false;
   /// Reports the hash of a checkpoint's tick only with the next tick.
   bool delays_checkpoint_hashes = false;
+  /// Lets the leader select the base states, as from kSecondClusterVersion on.
+  bool requests_recent_states = false;
   bool has_wrong_digests = false;
   bool has_wrong_uploads = false;
   /// A command with this payload sets has_crashed, after which the test kills the process.

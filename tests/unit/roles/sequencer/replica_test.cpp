@@ -243,6 +243,66 @@ TEST_F(Replicas, FaultySimulatorIsQuarantinedUnlessTheArenaWouldStop) {
   expect_full_tick_rate(1s);
 }
 
+/// The arena has run for 10 s, and has no stored checkpoint yet.
+class RecentBaseState : public Replicas {
+ protected:
+  RecentBaseState() {
+    start_cluster();
+    watch_arena();
+    simulation.run_for(10s);
+  }
+
+  /// Returns the simulator's new replica once it has been assigned.
+  const FakeSimulator::Replica& restart_simulator(NodeId node_id) {
+    get_machine(node_id).kill_process();
+    start_node(node_id);
+    FakeSimulator& simulator = *simulators.at(node_id);
+    simulator.requests_recent_states = true;
+    wait_until([&] { return simulator.replicas.contains(arena_id); });
+    return simulator.replicas.at(arena_id);
+  }
+};
+
+TEST_F(RecentBaseState, NewReplicaReplaysNoTickFromBeforeItsAssignment) {
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    const FakeSimulator::Replica& replica = restart_simulator(kFirstSimulatorId);
+    const uint64_t assigned_tick = replica.committed_tick;
+    wait_until([&] { return replica.base_tick.has_value(); });
+    EXPECT_GE(replica.base_tick, assigned_tick);
+    EXPECT_LE(replica.committed_tick, assigned_tick + 10);
+    expect_full_tick_rate(3s);
+  }
+  EXPECT_EQ(inspect_arena().checkpoint_tick(), 0);
+  EXPECT_THAT(inspect_arena().fences(), IsEmpty());
+}
+
+TEST_F(RecentBaseState, SuccessorOfAFencedReplicaReplaysTheDisputedTick) {
+  FakeSimulator& simulator = *simulators.at(kFirstSimulatorId);
+  simulator.requests_recent_states = true;
+  const uint32_t replica_id = simulator.replicas.at(arena_id).replica_id;
+  corrupt_replica(kFirstSimulatorId);
+  simulation.run_for(1s);
+  EXPECT_NE(simulator.replicas.at(arena_id).replica_id, replica_id);
+  EXPECT_EQ(simulator.replicas.at(arena_id).base_tick, 0);
+}
+
+TEST_F(RecentBaseState, OlderStateIsServedIfTheRoundFails) {
+  simulators.at(kFirstSimulatorId.next())->has_wrong_digests = true;
+  const FakeSimulator::Replica& replica = restart_simulator(kFirstSimulatorId);
+  const uint64_t assigned_tick = replica.committed_tick;
+  wait_until([&] { return replica.base_tick.has_value(); });
+  EXPECT_EQ(replica.base_tick, 0);
+  EXPECT_NEAR(replica.committed_tick, assigned_tick + 2 * kTicksPerSecond, 5);
+}
+
+TEST_F(RecentBaseState, ArenaThatNeedsTheNewReplicaDoesNotWaitForARound) {
+  simulators.at(kFirstSimulatorId.next())->is_silent = true;
+  const FakeSimulator::Replica& replica = restart_simulator(kFirstSimulatorId);
+  simulation.run_for(200ms);
+  EXPECT_EQ(replica.base_tick, 0);
+  expect_full_tick_rate(1s);
+}
+
 TEST_F(Replicas, ReplicaWithADifferentCheckpointDigestIsFenced) {
   options.checkpoint_interval_ticks = 60;
   start_cluster();
