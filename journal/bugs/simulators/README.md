@@ -18,3 +18,4 @@ Replicas, suspension and admission.
 - [Simulators in one control group each count all its memory (open)](bug-shared-memory-limit-counted-repeatedly.md)
 - [A cluster that loses its controller at capacity stays at capacity](bug-stale-capacity-without-controller.md)
 - [A suspension outlasted the restarts that caused it](bug-suspension-outlasts-its-cause.md)
+- [Three restarts kept a sequencer from leading for ten minutes](bug-restarts-mark-node-noisy.md)

@@ -223,7 +223,10 @@ bool OutlierDetector::update_role(const Nodes& nodes, RoleHistory& history, Inst
                         now - health.stalling_since < kBurstDurationMax)) {
       continue;
     }
-    health.noisy_at = now;
+    // Restarts say nothing about a host's noise, and their eviction doubles with each relapse.
+    if (reason != pb::EVICTION_REASON_FLAPPING) {
+      health.noisy_at = now;
+    }
     // An arena's other two replicas mask a simulator's stalls.
     if (health.eviction.reason() == pb::EVICTION_REASON_NONE && evicted_count < evicted_count_max &&
         (!has_stalls || node->description().role() != pb::NODE_ROLE_SIMULATOR)) {

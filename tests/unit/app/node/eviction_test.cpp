@@ -57,6 +57,17 @@ TEST_F(Eviction, FlappingLeaderDoesNotReturn) {
   EXPECT_LT(test.measure_gap_ms(10s), 70);
 }
 
+TEST_F(Eviction, NodeThatRestartedRepeatedlyIsNotNoisy) {
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    leader->machine->kill_process();
+    test.simulation.run_for(1s);
+    test.cluster.start_node(*leader);
+    test.simulation.run_for(2s);
+  }
+  expect_reason("flapping");
+  EXPECT_FALSE(get_cluster().find_node(leader->config.node_id)->eviction().is_noisy());
+}
+
 TEST_F(Eviction, NothingMovesWhileAllNodesAreSlow) {
   for (dst::SimulatedNode& node : test.cluster.get_nodes()) {
     node.machine->start_throttling(35ms, 50ms);
