@@ -8,9 +8,6 @@ namespace {
 
 /// A further request starts another message.
 constexpr size_t kBatchBytesMax = 64 << 10;
-/// The mean lateness covers about this many batches. A longer stall counts as kLatenessMax.
-constexpr int kLatenessSampleCount = 256;
-constexpr Duration kLatenessMax = kTickPeriod;
 
 /// Returns a SessionRequestBatch that has only `request`, valid until this thread's next call.
 /// Protobuf reads concatenated messages as one.
@@ -70,9 +67,8 @@ void SessionBatcher::add_request(Environment& caller, NodeId leader_id,
     batch.messages.emplace_back();
   }
   batch.messages.back().append(request);
-  const Duration delay =
-      tick_deadline ? compute_command_delay(*tick_deadline + batch.clock_offset - now) : 0ms;
-  const Instant send_time = now + std::max<Duration>(delay - mean_lateness_, 0ms);
+  const Instant send_time =
+      tick_deadline ? now + compute_command_delay(*tick_deadline + batch.clock_offset - now) : now;
   batch.send_time = std::min(batch.send_time, send_time);
   if (send_time < next_send_time_.load()) {
     next_send_time_ = send_time;
@@ -96,8 +92,6 @@ Instant SessionBatcher::flush() {
       if (batch.send_time <= now) {
         due_batches.emplace_back(leader_id, std::exchange(batch.messages, {}));
         environment_.get_metrics().command_forward.record(now - batch.started_at);
-        mean_lateness_ +=
-            (std::min(now - batch.send_time, kLatenessMax) - mean_lateness_) / kLatenessSampleCount;
         batch.send_time = kNever;
       }
       next_send_time = std::min(next_send_time, batch.send_time);

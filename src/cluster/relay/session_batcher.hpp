@@ -16,8 +16,7 @@ namespace tickarena {
 ///
 /// A command gains nothing by reaching the leader long before its tick closes, so it may wait for
 /// others to share its write. It waits for at most half of the time that remains, so that the other
-/// half absorbs late timers and network jitter (journal/command-batching.md). The mean lateness of
-/// flush() counts toward that wait, so a host that is short of CPU time adds no timer to it.
+/// half absorbs late timers and network jitter (journal/command-batching.md).
 class SessionBatcher {
  public:
   /// Commands do not wait from this long before a deadline...
@@ -63,8 +62,6 @@ class SessionBatcher {
   std::mutex mutex_;
   /// By leader.
   boost::container::flat_map<NodeId, Batch> batches_;
-  /// From a batch's `send_time` to its flush().
-  Duration mean_lateness_{};
   /// The earliest of `batches_`. Changes only under `mutex_`.
   std::atomic<Instant> next_send_time_ = kNever;
 };
