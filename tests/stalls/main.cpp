@@ -45,8 +45,9 @@ void start_fault(StallExperiment& experiment, const Arguments& arguments, Durati
 
 /// Prints means over the seeds. The second window holds the return of the leadership.
 void measure_single_stalls(const Arguments& arguments) {
-  fmt::print("stall_ms slowest_ms slowest_later_ms leader_changes\n");
+  fmt::print("stall_ms mean_ms slowest_ms slowest_later_ms leader_changes\n");
   for (const int duration_ms : arguments.durations_ms) {
+    double mean_ms = 0;
     double slowest_ms = 0;
     double slowest_later_ms = 0;
     double change_count = 0;
@@ -55,12 +56,16 @@ void measure_single_stalls(const Arguments& arguments) {
       StallExperiment experiment(options);
       experiment.get_harness().simulation.schedule(
           100ms, [&] { start_fault(experiment, arguments, duration_ms * 1ms); });
-      slowest_ms += to_milliseconds(experiment.measure_latencies(1s).back());
-      slowest_later_ms += to_milliseconds(experiment.measure_latencies(2s).back());
+      const std::vector<Duration> latencies = experiment.measure_latencies(500ms);
+      for (const Duration latency : latencies) {
+        mean_ms += to_milliseconds(latency) / static_cast<double>(latencies.size());
+      }
+      slowest_ms += to_milliseconds(latencies.back());
+      slowest_later_ms += to_milliseconds(experiment.measure_latencies(3s).back());
       change_count += static_cast<double>(experiment.get_leader_change_count());
     }
     const auto count = static_cast<double>(arguments.seed_count);
-    fmt::print("{:8} {:10.1f} {:16.1f} {:14.1f}\n", duration_ms, slowest_ms / count,
+    fmt::print("{:8} {:7.1f} {:10.1f} {:16.1f} {:14.1f}\n", duration_ms, mean_ms / count, slowest_ms / count,
                slowest_later_ms / count, change_count / count);
   }
 }

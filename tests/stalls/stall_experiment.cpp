@@ -20,6 +20,8 @@ ClusterShape make_cluster_shape(const StallOptions& options) {
                      .simulator_count = 4,
                      .router_count = 4};
   shape.resources.controller_options.partitions_per_sequencer = 1;
+  // As with hundreds of arenas.
+  shape.resources.simulator_options.deferred_report_replica_count = 0;
   return shape;
 }
 
