@@ -65,8 +65,8 @@ void measure_single_stalls(const Arguments& arguments) {
       change_count += static_cast<double>(experiment.get_leader_change_count());
     }
     const auto count = static_cast<double>(arguments.seed_count);
-    fmt::print("{:8} {:7.1f} {:10.1f} {:16.1f} {:14.1f}\n", duration_ms, mean_ms / count,
-               slowest_ms / count, slowest_later_ms / count, change_count / count);
+    fmt::print("{:8} {:7.1f} {:10.1f} {:16.1f} {:14.1f}\n", duration_ms, mean_ms / count, slowest_ms / count,
+               slowest_later_ms / count, change_count / count);
   }
 }
 

@@ -184,9 +184,6 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEp
   client.open_request.set_opened_tick(request.opened_tick.value);
   client.open_request.set_is_joinable(host_.supports_joins());
   client.open_request.set_is_join(request.is_join);
-  client.open_request.clear_resumed_term();
-  client.confirmed_term = 0;
-  client.unresolved_commands.clear();
   client.last_sequence = 0;
   client.phase = Phase::kAwaitingLeader;
   client.deadline = environment_.get_time() + kLeaderTimeout;
@@ -200,7 +197,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
     // The client has been sent EpochEnded, and its next epoch resolves the command.
     return {};
   }
-  if (client.phase < Phase::kOpen) {
+  if (client.phase != Phase::kOpen) {
     return make_error(ErrorCode::kProtocolViolation, "sequence={} was sent before EpochOpened",
                       command.sequence);
   }
@@ -238,17 +235,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
     forwarded.set_refusal_code(static_cast<uint32_t>(validation.error().code));
     forwarded.set_refusal_message(validation.error().message);
   }
-  if (!client.open_request.is_join()) {
-    if (client.unresolved_commands.size() == limits::kUnresolvedCommandCountMax) {
-      end_epoch(client, ErrorCode::kOverloaded, kOverloadRetryDelayMs);
-      return {};
-    }
-    client.unresolved_commands.push_back(forwarded);
-  }
-  if (client.phase == Phase::kOpen) {
-    links_.get_batcher().add_command(environment_, client.leader_id, client.tick_deadline,
-                                     forwarded);
-  }
+  links_.get_batcher().add_command(environment_, client.leader_id, client.tick_deadline, forwarded);
   return {};
 }
 
@@ -303,31 +290,6 @@ void CommandRelay::send_open_request(Client& client) {
   client.open_request.set_handle(last_handle_);
   clients_by_handle_[last_handle_] = &client;
   links_.get_batcher().add_open(environment_, *leader_id, client.open_request);
-}
-
-void CommandRelay::resume_epoch(Client& client) {
-  release_handle(client);
-  client.phase = Phase::kSuspended;
-  client.deadline = std::min(client.deadline, environment_.get_time() + kLeaderTimeout);
-  if (!leader_ids_[get_partition_id(client.get_arena_id())]) {
-    return;
-  }
-  record_coverage("gateway.epoch_resumed");
-  client.open_request.set_resumed_term(std::exchange(client.confirmed_term, 0));
-  client.open_request.set_first_unresolved_sequence(
-      client.unresolved_commands.empty() ? client.last_sequence + 1
-                                         : client.unresolved_commands.front().sequence());
-  send_open_request(client);
-  client.phase = Phase::kOpen;
-  for (pb::SubmitCommand& command : client.unresolved_commands) {
-    command.set_handle(client.open_request.handle());
-    links_.get_batcher().add_command(environment_, client.leader_id, client.tick_deadline, command);
-  }
-}
-
-void CommandRelay::resolve_command(Client& client, uint64_t sequence) {
-  std::erase_if(client.unresolved_commands,
-                [&](const pb::SubmitCommand& command) { return command.sequence() == sequence; });
 }
 
 void CommandRelay::release_handle(Client& client) {
@@ -398,16 +360,6 @@ void CommandRelay::handle_response(Client& client, const pb::SessionOpened& open
   client.phase = Phase::kOpen;
   client.deadline = kNever;
   client.tick_deadline = make_instant(opened.tick_deadline_ns());
-  client.confirmed_term = client.open_request.is_join() ? 0 : opened.term();
-  if (client.open_request.resumed_term() != 0) {
-    for (const pb::SavedCommand& command : opened.saved_commands()) {
-      resolve_command(client, command.sequence());
-      send_message(client, protocol::Acknowledgement{
-                               .arena_id = client.get_arena_id(),
-                               .command = {command.sequence(), {command.tick()}, command.index()}});
-    }
-    return;
-  }
   // An earlier silence has delayed no command of this epoch.
   transport_.clear_stall(client.stream_id);
   if (opened.log_generation() != 0) {
@@ -424,14 +376,12 @@ void CommandRelay::handle_response(Client& client, const pb::SessionOpened& open
 }
 
 void CommandRelay::handle_response(Client& client, const pb::CommandOutcome& refusal) {
-  resolve_command(client, refusal.sequence());
   send_message(client,
                protocol::Refusal{refusal.sequence(), static_cast<ErrorCode>(refusal.error_code()),
                                  refusal.error_message()});
 }
 
 void CommandRelay::handle_response(Client& client, const RelayedAcknowledgement& acknowledgement) {
-  resolve_command(client, acknowledgement.sequence);
   // A partition's phase can change during an epoch.
   client.tick_deadline = acknowledgement.tick_deadline.value_or(client.tick_deadline);
   send_message(client,
@@ -465,8 +415,6 @@ void CommandRelay::set_leader(PartitionId partition_id, std::optional<NodeId> le
       // The leader's link may have brought revocations.
       const Result<void> checked = authority_.check_credential(client.credential);
       checked ? send_open_request(client) : fail_session(client, checked.error());
-    } else if (client.confirmed_term != 0 && client.last_sequence != 0) {
-      resume_epoch(client);
     } else {
       record_coverage("gateway.leader_lost");
       end_epoch(client, leader_id ? ErrorCode::kUnavailable : ErrorCode::kNoQuorum);

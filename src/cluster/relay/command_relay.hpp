@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <map>
 #include <memory>
 
@@ -73,7 +72,7 @@ class CommandRelay final : private Poller {
   void set_leader(PartitionId partition_id, std::optional<NodeId> leader_id);
 
  private:
-  enum class Phase { kIdle, kAwaitingLeader, kOpening, kOpen, kSuspended };
+  enum class Phase { kIdle, kAwaitingLeader, kOpening, kOpen };
 
   struct Client {
     StreamId stream_id;
@@ -92,10 +91,6 @@ class CommandRelay final : private Poller {
     /// In kOpen, a tick deadline on the leader's clock.
     Instant tick_deadline;
     uint64_t last_sequence = 0;
-    /// The term of the leader that confirmed the handle; 0 if the epoch cannot be resumed.
-    uint64_t confirmed_term = 0;
-    /// Forwarded or, in kSuspended, waiting for a leader.
-    std::deque<pb::SubmitCommand> unresolved_commands;
     TokenBucket message_bucket{kMessagesPerSecondMax, kMessageBurstMax};
     TokenBucket verification_bucket{kVerificationsPerSecondMax, kVerificationBurstMax};
     bool is_throttled = false;
@@ -121,9 +116,6 @@ class CommandRelay final : private Poller {
   bool charge_command(Client& client);
   void throttle_client(Client& client);
   void send_open_request(Client& client);
-  /// Continues the open epoch on the partition's current leader, or once it has one.
-  void resume_epoch(Client& client);
-  static void resolve_command(Client& client, uint64_t sequence);
   void release_handle(Client& client);
   void end_epoch(Client& client, ErrorCode code, uint32_t retry_after_ms = 0);
   void reset_session(Client& client);

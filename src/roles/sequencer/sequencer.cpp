@@ -241,13 +241,6 @@ class Sequencer::Implementation final : private StateMachineProvider,
     if (leader == nullptr) {
       return make_not_leader_error(partition_id);
     }
-    if (request.resumed_term() != 0) {
-      LiveArena* arena = leader->find_live_arena({request.arena_id()});
-      leader->get_roster_service().add_client_node(gateway_id);
-      return arena != nullptr ? arena->get_sessions().resume_epoch(gateway_id, request)
-                              : make_error(ErrorCode::kUnavailable, "arena_id={} is not awake",
-                                           request.arena_id());
-    }
     if (request.is_join()) {
       LiveArena* arena = leader->find_live_arena({request.arena_id()});
       return arena != nullptr ? arena->get_sessions().join_epoch(gateway_id, request)

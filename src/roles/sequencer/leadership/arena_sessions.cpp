@@ -192,7 +192,6 @@ void ArenaSessions::confirm_connection(SessionConnection& connection,
       *context_.node.connections.get_responses(connection.gateway_id).add_opened();
   opened.set_handle(connection.handle);
   opened.set_log_generation(context_.get_generation().value);
-  opened.set_term(context_.term.value);
   opened.set_participant_id(connection.participant_id.value);
   opened.set_tick(get_committed_tick(arena_).value);
   const Instant now = context_.node.environment.get_time();
@@ -231,37 +230,6 @@ Result<void> ArenaSessions::join_epoch(NodeId gateway_id, const pb::OpenSession&
                             ? find_recent_outcomes(*session, connection.first_unresolved_sequence)
                             : std::nullopt;
   confirm_connection(connection, outcomes.value_or(std::vector<pb::SavedCommand>{}));
-  return {};
-}
-
-Result<void> ArenaSessions::resume_epoch(NodeId gateway_id, const pb::OpenSession& request) {
-  const std::optional<ParticipantId> participant_id =
-      context_.state.find_participant({request.arena_id()}, request.subject());
-  const SessionKey key{participant_id.value_or(ParticipantId{}), {request.session_id()}};
-  const pb::SessionRecord* session =
-      participant_id ? find_session(arena_, key.first, key.second) : nullptr;
-  const uint64_t first_sequence = request.first_unresolved_sequence();
-  const auto outcomes =
-      session != nullptr ? find_recent_outcomes(*session, first_sequence) : std::nullopt;
-  // A later term has applied all that the epoch's earlier leaders saved. A gap among the saved
-  // sequences is a refusal that was lost.
-  const Term resumed_term{request.resumed_term()};
-  if (!outcomes || session->epoch() != request.epoch() || connections_.contains(key) ||
-      context_.term <= resumed_term ||
-      raft::get_generation(context_.term) != raft::get_generation(resumed_term) ||
-      (!outcomes->empty() &&
-       outcomes->back().sequence() != first_sequence + outcomes->size() - 1)) {
-    return make_error(ErrorCode::kUnavailable, "epoch={} cannot be resumed", request.epoch());
-  }
-  SessionConnection& connection = context_.node.connections.add(gateway_id, request);
-  connection.sessions = this;
-  connection.participant_id = key.first;
-  connection.last_sequence = std::max(session->last_sequence(), first_sequence - 1);
-  connection.has_had_twin = true;
-  connections_[key] = &connection;
-  rate_limiters_[key.first].allow_resend(context_.node.environment.get_time());
-  confirm_connection(connection, *outcomes);
-  close_revoked();
   return {};
 }
 

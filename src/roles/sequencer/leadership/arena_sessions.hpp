@@ -30,8 +30,6 @@ class ArenaSessions {
   void attach(SessionConnection& connection, ParticipantId participant_id);
   /// Makes `request` the second connection of its open epoch, or returns kUnavailable.
   Result<void> join_epoch(NodeId gateway_id, const pb::OpenSession& request);
-  /// Continues the epoch that an earlier leader opened, or returns kUnavailable.
-  Result<void> resume_epoch(NodeId gateway_id, const pb::OpenSession& request);
   /// Only for ConnectionTable. The connection's queued commands stay queued.
   void detach(const SessionConnection& connection);
   void close_all(const Error& error);
