@@ -17,6 +17,7 @@ struct Arguments {
   std::string target = "leader";
   StallKind kind = StallKind::kProcess;
   std::vector<int> durations_ms = {0, 30, 70, 100, 150, 250, 400};
+  int warmup_s = 60;
   int duration_s = 60;
   bool prints_branches = false;
 };
@@ -65,8 +66,8 @@ void measure_single_stalls(const Arguments& arguments) {
       change_count += static_cast<double>(experiment.get_leader_change_count());
     }
     const auto count = static_cast<double>(arguments.seed_count);
-    fmt::print("{:8} {:7.1f} {:10.1f} {:16.1f} {:14.1f}\n", duration_ms, mean_ms / count, slowest_ms / count,
-               slowest_later_ms / count, change_count / count);
+    fmt::print("{:8} {:7.1f} {:10.1f} {:16.1f} {:14.1f}\n", duration_ms, mean_ms / count,
+               slowest_ms / count, slowest_later_ms / count, change_count / count);
   }
 }
 
@@ -86,6 +87,9 @@ void measure_random_stalls(const Arguments& arguments) {
     for (size_t rank = 0; rank < nodes.size(); ++rank) {
       experiment.start_random_stalls(*nodes[rank], rank == 0 ? 100ms : (rank < 3 ? 250ms : 2s));
     }
+    harness.run_for(arguments.warmup_s * 1s);
+    experiment.branch_counts.clear();
+    counts["leader_changes"] -= experiment.get_leader_change_count();
     const uint64_t write_count = harness.simulation.get_network().get_write_count();
     std::ranges::copy(experiment.measure_latencies(arguments.duration_s * 1s),
                       std::back_inserter(latencies));
@@ -129,6 +133,7 @@ int main(int argument_count, char** argument_values) {
                                                                    {"network", StallKind::kNetwork},
                                                                    {"disk", StallKind::kDisk}}));
   app.add_option("--stall-ms", arguments.durations_ms);
+  app.add_option("--warmup-s", arguments.warmup_s, "Of each run with random stalls");
   app.add_option("--duration-s", arguments.duration_s, "Of each run with random stalls");
   app.add_option("--seed", arguments.options.seed);
   app.add_option("--count", arguments.seed_count)->check(CLI::PositiveNumber);
