@@ -106,6 +106,19 @@ test("a correction of an earlier round is shown with that round, also in the lob
   await replayPage.locator("#event-list").getByText("in round 1: Red +1").waitFor();
 });
 
+test("Results corrects a score that a fork has inherited", async (t) => {
+  const { api, links } = fixture.cluster;
+  const { id, page, teacher } = await openMatch(t, ["Ada"]);
+  await playRound(teacher);
+  const fork = await api.forkArena(id);
+  await page.goto("about:blank");
+  await page.goto(`${links.dashboard}&arena=${fork.id}`);
+  await waitForStatus(page, "Live");
+  await clickButton(page, "Results…");
+  await clickButton(page.getByRole("dialog").getByRole("listitem").last(), "+1");
+  await waitUntil(async () => (await api.getResults(fork.id)).rounds[0].players[0].score === 1);
+});
+
 test("Approve all omits hidden names and removed students", async (t) => {
   const { id, page } = await openMatch(t, ["Ada", "Hidden", "Removed"]);
   const { api } = fixture.cluster;

@@ -137,15 +137,21 @@ print(replay.get_scene_body_ids())`;
   assert.match(formatCsv(rows), /,0,,"","Fork",""\r\n.*,0,1,"","Fork",""\r\n$/);
 });
 
-const forkTodo = "known issue: a correction cannot name an inherited player";
-test("a score that a fork has inherited can be corrected", { todo: forkTodo }, async (t) => {
+test("a score that a fork has inherited can be corrected", async (t) => {
   const { api } = cluster;
   const links = await cluster.createArena({ kind: "collect", match: { countdown_s: 0 } });
   const teacher = await joinAs(t, links.teacher, { claimsRover: false });
   const { participantId } = await joinAs(t, links.student);
   await teacher.startRound();
   await teacher.endRound();
-  const { id } = await api.forkArena(links.id);
-  await api.adjustScore(id, { round: 1, participantId, amount: 2 });
-  assert.equal((await api.getResults(id)).rounds[0].players[0].score, 2);
+  let { id } = links;
+  for (const expectedScore of [2, 4]) {
+    ({ id } = await api.forkArena(id));
+    const readPlayer = async () => (await api.getResults(id)).rounds[0].players[0];
+    const { inheritedId } = await readPlayer();
+    // That id is of the fork's own participant, who is another person.
+    await assert.rejects(api.adjustScore(id, { round: 1, participantId, amount: 2 }));
+    await api.adjustScore(id, { round: 1, participantId: inheritedId, amount: 2 });
+    assert.equal((await readPlayer()).score, expectedScore);
+  }
 });

@@ -112,7 +112,7 @@ describe("matches through the SDKs", { concurrency: true }, () => {
     const csv =
       `round,kind,rank,team,participant_id,name,status,time_s,"'=score"\r\n` +
       `1,team,1,"'+Red, ""A""",,,,,-3\r\n` +
-      `1,player,1,"'+Red, ""A""",1,"'=1+1",playing,,-3\r\n`;
+      `1,player,1,"'+Red, ""A""",1,"'=1+1",played,,-3\r\n`;
     assert.equal(await runForText("match", "results", id, "--csv"), csv);
     assert.equal(await cluster.api.exportResults(links.id), csv);
     assert.match(await runForText("match", "results", id), /Round 1: finished after 0.5 s/);

@@ -90,7 +90,7 @@ test("a teacher runs a match for an audience on a phone", async (t) => {
   await clickButton(dialog.getByRole("listitem").filter({ hasText: name }), "+1");
   await dialog.getByText("Team score 1").waitFor();
   const csv = await readFile(await downloadWithButton(teacher, "Download CSV"), "utf8");
-  assert.match(csv, /\r\n1,player,1,"Blue",\d+,"'=<b>Ada<\/b>",playing,,1,"",0\r\n$/);
+  assert.match(csv, /\r\n1,player,1,"Blue",\d+,"'=<b>Ada<\/b>",played,,1,"",0\r\n$/);
   await clickButton(dialog, "Close");
   await waitForOverlay(spectator, /Blue wins.*Rover \d+ \+1/s);
   assert.ok(!(await spectator.content()).includes("Ada"));

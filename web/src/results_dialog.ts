@@ -130,13 +130,13 @@ export class ResultsDialog {
       })),
       ...listHeading("Players"),
       ...players.map((player) => {
-        const { participantId, isInherited, name, programs } = player;
+        const { participantId, inheritedId, name, programs } = player;
         return {
           round,
-          id: `player ${participantId} ${isInherited}`,
+          id: `player ${inheritedId ?? participantId}`,
           title: `${formatRank(player, players)}${name || getPlayerName(player)}`,
           detail: describePlayer(player) + (player.usesKeys ? " · used keys" : ""),
-          target: isInherited ? undefined : { participantId },
+          target: { participantId: inheritedId ?? participantId },
           player: { participantId, name, programs },
         };
       }),

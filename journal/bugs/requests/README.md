@@ -25,7 +25,7 @@ HTTP requests, commands and the cluster map. The [owner directory](../../owner-d
 - [`DELETE ?version=1` deleted all versions of a program](bug-deletion-ignores-version.md)
 - [A failed claim lists a student twice](bug-failed-claim-adds-participant.md)
 - [At 4 MiB of programs, a whole class could not save](bug-full-arena-refuses-saves.md)
-- [A score that a fork has inherited cannot be corrected (open)](bug-inherited-score-not-correctable.md)
+- [A score that a fork had inherited could not be corrected](bug-inherited-score-not-correctable.md)
 - [A command for the next tick did not come first in it](bug-next-tick-command-not-first.md)
 - [The outdated entry of a deleted arena replaced its latest one](bug-outdated-entry-beside-retired-one.md)
 - [Six oversized scenes aborted a gateway with 512 MiB](bug-oversized-scenes-abort-gateway.md)

@@ -23,7 +23,7 @@ The web app and its code panel.
 - [The web app copied a link that no longer worked](bug-dashboard-copies-dead-link.md)
 - [Students with one name read and overwrote each other's programs](bug-drafts-shared-by-name.md)
 - [The page stated what it did not know](bug-false-statements.md)
-- [A finished round's CSV says `playing` (open)](bug-finished-round-says-playing.md)
+- [A finished round's CSV said `playing`](bug-finished-round-says-playing.md)
 - [A fork's plot followed the wrong body through a reset](bug-fork-plot-follows-wrong-body.md)
 - [Keys meant for a dialog or an editor drove the rover, and one key had two effects](bug-keys-act-twice.md)
 - [A page stayed closed after a key rotation or a restore](bug-lead-page-stays-closed.md)

@@ -1,7 +1,9 @@
-# A finished round's CSV says `playing` (open)
+# A finished round's CSV said `playing`
 
 **Found by** an independent browser test.
 
-**Cause.** The CSV prints a player's last status, and none describes a player who neither finished nor was eliminated.
+**Cause.** The CSV printed a player's last status, and none describes a player who neither finished nor was eliminated.
 
-**Expected failure.** `MatchTest.CsvOfAFinishedRoundHasNoPlayingStatus`. Three other tests compare whole rows with that value, so a fix changes them.
+**Fix.** In a finished round the CSV prints `played`. The world's state is unchanged, and so is the JSON, where the round's `phase` stands beside the status.
+
+**Test.** `MatchTest.CsvHasThePlayingStatusOnlyWhileTheRoundRuns`.

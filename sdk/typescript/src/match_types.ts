@@ -90,7 +90,8 @@ export interface RoundResult {
   phase: MatchPhase;
   timeS: number;
   teams: (Team & Standing)[];
-  players: (PlayerStanding & { name: string } & Partial<RoundInput>)[];
+  /** A correction names an inherited player by `inheritedId`. */
+  players: (PlayerStanding & { name: string; inheritedId?: number } & Partial<RoundInput>)[];
 }
 
 export interface MatchResults {
@@ -103,6 +104,7 @@ export interface MatchResults {
 
 /** Names either a participant, whose team is corrected too, or a team. */
 export interface ScoreCorrection {
+  /** For a player whom a fork has inherited, the `inheritedId` of the results. */
   participantId?: number;
   team?: string;
   amount: number;

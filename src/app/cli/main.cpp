@@ -396,7 +396,8 @@ class CommandLine {
     add_request("end", "End the running round", "actions", {{"action", "end_round"}});
     CLI::App& adjust =
         add_request("adjust", "Correct a score", "actions", {{"action", "adjust_score"}});
-    add_field_option<uint32_t>(adjust, "--participant", "/participant_id", "From `arena roster`");
+    add_field_option<uint32_t>(adjust, "--participant", "/participant_id",
+                               "From `arena roster`, or an inherited_id from `match results`");
     add_field_option<std::string>(adjust, "--team", "/team", "Instead of --participant");
     add_field_option<std::string>(adjust, "--counter", "/counter", "Default: the first");
     add_field_option<uint32_t>(adjust, "--round", "/round", "Default: the latest");

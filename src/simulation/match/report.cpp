@@ -170,8 +170,11 @@ std::string format_standings(const Definition& definition, const Scoreboard& sco
   const auto format_player = [&](const Standing& standing) {
     const Player& player = scoreboard.players[standing.index];
     return fmt::format(
-        R"({{{},{},"team":{},{},"status":"{}","time_s":{}{}}})",
+        R"({{{}{},{},"team":{},{},"status":"{}","time_s":{}{}}})",
         format_participant_fields(player.id),
+        names != nullptr && player.is_inherited()
+            ? fmt::format(R"(,"inherited_id":{})", player.id.value)
+            : "",
         names != nullptr ? "\"name\":" + quote_text(get_name(*names, player))
                          : "\"held_body_id\":" + format_optional_id(player.held_body_id.value),
         format_team_name(definition, player.team), format_score(standing, player.counters),
@@ -290,11 +293,15 @@ std::string format_results_csv(const Results& results, const ParticipantNames& n
     }
     for (const auto [index, rank] : rank_players(round, /*includes_waiting=*/false)) {
       const Player& player = round.players[index];
+      // A row has no phase, unlike a round in JSON.
+      const bool has_played =
+          player.status == PlayerStatus::kPlaying && round.status.phase == Phase::kFinished;
       text += fmt::format(
           "{},{},{},{},{},{},{},{},{}{}\r\n", round.status.round,
           player.is_inherited() ? "inherited_player" : "player", rank, format_team(player.team),
           player.id.value % kInheritedIdOffset, world::format_text_field(get_name(names, player)),
-          get_status_name(player), has_end_time(player) ? format_csv_seconds(player.end_clock) : "",
+          has_played ? "played" : get_status_name(player),
+          has_end_time(player) ? format_csv_seconds(player.end_clock) : "",
           join_counters(definition, player.counters),
           results.inputs ? format_input_columns(get_input(*results.inputs, round, player)) : "");
     }

@@ -319,7 +319,9 @@ Result<world::Command> parse_match_action(ByteView body, bool is_correction,
           ? parse_object(body, {"action", "participant_id", "team", "round", "counter", "amount"})
           : parse_object(body, {"action", "participant_id", "team"});
   TICKARENA_RETURN_IF_ERROR(object);
-  const Result<uint64_t> id = read_integer(*object, "participant_id", 0, world::kParticipantIdMax);
+  // A correction can also name the inherited_id of a result.
+  const Result<uint64_t> id = read_integer(*object, "participant_id", 0,
+                                           is_correction ? UINT32_MAX : world::kParticipantIdMax);
   TICKARENA_RETURN_IF_ERROR(id);
   const ParticipantId participant_id{static_cast<uint32_t>(*id)};
   Result<uint8_t> team = 0;

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -113,15 +112,14 @@ constexpr std::string_view kRingFields = R"("remaining_players": 1,
   {"when": "leave", "body": "rover", "zone": "ring", "actions": [{"type": "eliminate"}]},
   {"when": "stay", "body": "rover", "zone": "ring", "time_s": 1, "actions": [{"type": "add"}]}])";
 
-/// A known issue: no status describes a player who neither finished nor was eliminated.
-TEST_F(MatchTest, CsvOfAFinishedRoundHasNoPlayingStatus) {
+TEST_F(MatchTest, CsvHasThePlayingStatusOnlyWhileTheRoundRuns) {
   create_match(kRingFields);
   start_round();
+  EXPECT_THAT(format_csv(), testing::HasSubstr(",playing,"));
   drive_rover(1, -3);
   run_ticks(100);
   ASSERT_EQ(get_phase(), Phase::kFinished);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(format_csv(), testing::Not(testing::HasSubstr(",playing,"))),
-                          "format_csv");
+  EXPECT_THAT(format_csv(), testing::Not(testing::HasSubstr(",playing,")));
 }
 
 TEST_F(MatchTest, LastPlayerWinsAndALateJoinerWaits) {
@@ -136,7 +134,7 @@ TEST_F(MatchTest, LastPlayerWinsAndALateJoinerWaits) {
   EXPECT_EQ(format_csv(),
             fmt::format("round,kind,rank,team,participant_id,name,status,time_s,\"score\"\r\n"
                         "1,team,1,\"Red\",,,,,2\r\n1,team,1,\"Blue\",,,,,2\r\n"
-                        "1,player,1,\"Blue\",2,\"\",playing,,2\r\n"
+                        "1,player,1,\"Blue\",2,\"\",played,,2\r\n"
                         "1,player,2,\"Red\",1,\"'=Ada\",eliminated,{:.3f}0,2\r\n",
                         get_scoreboard().status.end_clock / 60.0));
   EXPECT_THAT(match::format_results_csv(get_world().collect_results().value(), {{{1}, "Zoë"}}),
