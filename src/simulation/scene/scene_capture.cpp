@@ -38,6 +38,27 @@ void remove_ineffective_rules(world::Scene& scene) {
   });
 }
 
+/// A new hinge counts its angle from the pose at its creation, which is `angle` of the old one.
+void subtract_angle(physics::Fixed angle, physics::JointDefinition& joint,
+                    std::optional<world::MotorTarget>& target) {
+  constexpr physics::Fixed kHalfTurn = physics::to_fixed(physics::kRadiansPerTurn / 2);
+  if (joint.has_limits) {
+    for (physics::Fixed* limit : {&joint.lower_limit, &joint.upper_limit}) {
+      *limit = physics::clamp_magnitude(*limit - angle, physics::kJointAngleLimitMax);
+    }
+  }
+  if (!target) {
+    return;
+  }
+  physics::Fixed& position = target->position;
+  position -= angle;
+  if (!joint.has_limits && std::abs(position) > kHalfTurn) {
+    position -= position > 0 ? 2 * kHalfTurn : -2 * kHalfTurn;
+  }
+  position = joint.has_limits ? std::clamp(position, joint.lower_limit, joint.upper_limit)
+                              : physics::clamp_magnitude(position, kHalfTurn);
+}
+
 /// Adds each object to an engine as well, which decides whether a new world would accept it.
 class SceneCapture {
  public:
@@ -45,6 +66,7 @@ class SceneCapture {
       : world_(world), original_(original), scene_(original), engine_(original.settings) {
     scene_.bodies.clear();
     scene_.joints.clear();
+    scene_.motor_targets.clear();
     scene_.body_names.clear();
     if (scene_.match) {
       scene_.match->tagged_bodies.clear();
@@ -79,20 +101,22 @@ class SceneCapture {
       if (is_returned && !is_scene_joint(joint)) {
         continue;
       }
-      // A document has no target, so the motor holds its position.
-      if (world_.has_motor_target(id)) {
+      std::optional<world::MotorTarget> target = world_.find_motor_target(id);
+      if (target && source.get_version() < 5) {
+        // The cluster may not accept a target yet, so the motor holds its position.
         joint.motor_speed = 0;
+        target.reset();
       }
       joint.body_a = new_ids_[joint.body_a];
       joint.body_b = new_ids_[joint.body_b];
-      if (joint.type == physics::JointType::kRevolute && joint.has_limits && !is_returned) {
-        // A new hinge counts its angle from the pose at its creation.
-        const physics::Fixed angle = source.find_joint_position(id).value();
-        for (physics::Fixed* limit : {&joint.lower_limit, &joint.upper_limit}) {
-          *limit = physics::clamp_magnitude(*limit - angle, physics::kJointAngleLimitMax);
-        }
+      if (joint.type == physics::JointType::kRevolute && !is_returned) {
+        subtract_angle(source.find_joint_position(id).value(), joint, target);
       }
+      joint.motor_speed = target ? target->speed_max : joint.motor_speed;
       if (engine_.create_joint(joint)) {
+        if (target) {
+          scene_.motor_targets.emplace(scene_.joints.size(), target->position);
+        }
         scene_.joints.push_back(joint);
       }
     }

@@ -149,7 +149,8 @@ physics::JointDefinition read_joint(const FieldReader& field, const BodyIdsByNam
   joint.type = static_cast<physics::JointType>(field.get_required_member("type").read_choice(
       {"distance", "spring", "revolute", "prismatic", "weld"}, 0));
   field.expect_keys({"type", "body_a", "body_b", "anchor_a", "anchor_b", "length", "frequency",
-                     "damping_ratio", "axis_angle", "limits", "motor_speed", "motor_force_max"});
+                     "damping_ratio", "axis_angle", "limits", "motor_speed", "motor_force_max",
+                     "motor_target"});
   for (const auto& [key, body_id] :
        {std::pair("body_a", &joint.body_a), std::pair("body_b", &joint.body_b)}) {
     const FieldReader member = field.get_required_member(key);
@@ -203,6 +204,10 @@ world::Scene read_scene(const FieldReader& root, world::Scene scene) {
       root.get_member("joints").get_elements(physics::kJointCountMax);
   for (const FieldReader& field : joints) {
     scene.joints.push_back(read_joint(field, names, scene));
+    if (const FieldReader target = field.get_member("motor_target"); target.is_present()) {
+      scene.motor_targets.emplace(scene.joints.size() - 1, target.read_fixed());
+      field.check_result(world::validate_motor_target(scene.joints.back(), target.read_fixed()));
+    }
   }
   read_rover_placement(root, scene);
   read_match(root, scene);

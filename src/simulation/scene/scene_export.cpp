@@ -309,6 +309,9 @@ void add_objects(const world::Scene& scene, OrderedJson& document) {
     object["body_b"] = require_name(joint.body_b);
     return object;
   });
+  for (const auto& [index, target] : scene.motor_targets) {
+    joints[index]["motor_target"] = export_fixed(target);
+  }
   document["bodies"] = std::move(bodies);
   document["joints"] = std::move(joints);
 }

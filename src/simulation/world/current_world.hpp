@@ -34,8 +34,10 @@ class CurrentWorld {
   [[nodiscard]] const Rectangle& get_bounds() const { return state_.scene->bounds; }
   [[nodiscard]] const Controls& get_controls() const { return state_.controls; }
   [[nodiscard]] const Ownership& get_ownership() const { return state_.ownership; }
-  [[nodiscard]] bool has_motor_target(JointId joint_id) const {
-    return state_.motor_targets.contains(joint_id);
+  [[nodiscard]] std::optional<MotorTarget> find_motor_target(JointId joint_id) const {
+    return state_.motor_targets.contains(joint_id)
+               ? std::optional(state_.motor_targets.get_value(joint_id))
+               : std::nullopt;
   }
   [[nodiscard]] std::optional<MatchReference> find_match() const {
     return state_.match ? std::optional(MatchReference{*state_.scene->match, *state_.match})

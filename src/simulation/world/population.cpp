@@ -328,9 +328,14 @@ Result<void> populate_scene(const Scene& scene, WorldState& state) {
     physics::JointDefinition joint = scene.joints[index];
     joint.body_a = body_ids[joint.body_a.value - 1];
     joint.body_b = body_ids[joint.body_b.value - 1];
-    if (const Result<JointId> joint_id = state.engine.create_joint(joint); !joint_id) {
+    const Result<JointId> joint_id = state.engine.create_joint(joint);
+    if (!joint_id) {
       return make_error(ErrorCode::kInvalidArgument, "joints[{}]: {}", index,
                         joint_id.error().message);
+    }
+    if (const auto target = scene.motor_targets.find(static_cast<uint32_t>(index));
+        target != scene.motor_targets.end()) {
+      state.motor_targets.assign(*joint_id, {target->second, joint.motor_speed});
     }
   }
   return {};

@@ -5,11 +5,15 @@
 #include "base/assert.hpp"
 #include "simulation/formats/field_codec.hpp"
 #include "simulation/physics/engine.hpp"
+#include "simulation/world/command_executor.hpp"
 
 namespace tickarena::world {
 namespace {
 
 constexpr ByteView kSceneMagic = "TASC";
+/// The flags that follow the names of bodies.
+constexpr uint8_t kIsDriveOnlyFlag = 1;
+constexpr uint8_t kHasMotorTargetsFlag = 2;
 
 void write_rectangle(ByteWriter& writer, const Rectangle& rectangle) {
   write_vector(writer, rectangle.minimum);
@@ -80,6 +84,15 @@ BodyNames read_body_names(ByteReader& reader, size_t body_count) {
   return names;
 }
 
+void read_motor_targets(ByteReader& reader, Scene& scene) {
+  for (uint32_t count = read_count(reader, scene.joints.size()); count > 0; --count) {
+    const auto index = reader.read<uint32_t>();
+    if (!scene.motor_targets.emplace(index, reader.read<physics::Fixed>()).second) {
+      reader.fail();
+    }
+  }
+}
+
 Result<void> validate_count(std::string_view name, size_t count, size_t count_max) {
   if (count > count_max) {
     return make_error(ErrorCode::kInvalidArgument, "{}={} exceeds the maximum of {}", name, count,
@@ -125,6 +138,16 @@ Result<void> validate_rectangle(std::string_view name, const Rectangle& rectangl
   return {};
 }
 
+Result<void> validate_motor_target(const physics::JointDefinition& joint, physics::Fixed target) {
+  if (!is_valid_motor_target(joint, {target, joint.motor_speed})) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "motor_target={:g} needs a motor_speed and a motor_force_max above 0, and "
+                      "must be within the joint's limits, or else within pi or {:g} m",
+                      physics::to_double(target), physics::to_double(physics::kJointLengthMax));
+  }
+  return {};
+}
+
 Result<void> validate_scene(const Scene& scene) {
   TICKARENA_RETURN_IF_ERROR(physics::validate_settings(scene.settings));
   TICKARENA_RETURN_IF_ERROR(validate_rectangle("bounds", scene.bounds));
@@ -154,6 +177,13 @@ Result<void> validate_scene(const Scene& scene) {
                           body_id, scene.bodies.size());
       }
     }
+  }
+  for (const auto& [index, target] : scene.motor_targets) {
+    if (scene.engine_version < 5 || index >= scene.joints.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "joints[{}] cannot have a motor_target",
+                        index);
+    }
+    TICKARENA_RETURN_IF_ERROR(validate_motor_target(scene.joints[index], target));
   }
   return scene.match ? validate_match_references(scene) : Result<void>();
 }
@@ -212,7 +242,15 @@ Bytes encode_scene(const Scene& scene) {
   }
   if (scene.engine_version >= 2) {
     write_body_names(writer, scene.body_names);
-    writer.write(scene.is_drive_only);
+    writer.write(static_cast<uint8_t>((scene.is_drive_only ? kIsDriveOnlyFlag : 0) |
+                                      (scene.motor_targets.empty() ? 0 : kHasMotorTargetsFlag)));
+    if (!scene.motor_targets.empty()) {
+      writer.write(static_cast<uint32_t>(scene.motor_targets.size()));
+    }
+    for (const auto& [index, target] : scene.motor_targets) {
+      writer.write(index);
+      writer.write(target);
+    }
   }
   if (scene.match) {
     match::write_definition(writer, *scene.match);
@@ -241,7 +279,16 @@ Result<Scene> decode_scene(ByteView bytes) {
   }
   if (scene.engine_version >= 2) {
     scene.body_names = read_body_names(reader, scene.bodies.size());
-    scene.is_drive_only = read_bool(reader);
+    const auto flags = reader.read<uint8_t>();
+    scene.is_drive_only = (flags & kIsDriveOnlyFlag) != 0;
+    if ((flags & kHasMotorTargetsFlag) != 0) {
+      read_motor_targets(reader, scene);
+    }
+    // Version 4 has no such flag, so it must not accept one with an empty list.
+    if (flags > (scene.motor_targets.empty() ? kIsDriveOnlyFlag
+                                             : kIsDriveOnlyFlag | kHasMotorTargetsFlag)) {
+      reader.fail();
+    }
   }
   if (scene.engine_version >= 4 && !reader.get_remaining().empty()) {
     scene.match = match::read_definition(reader);

@@ -67,6 +67,9 @@ struct Scene {
   bool is_drive_only = false;
   /// Needs engine version 4.
   std::optional<match::Definition> match;
+  /// By index into `joints`: the angle or travel to which the joint moves, at up to its
+  /// `motor_speed`. Needs engine version 5.
+  std::map<uint32_t, physics::Fixed> motor_targets;
 
   bool operator==(const Scene&) const = default;
 };
@@ -86,6 +89,10 @@ inline constexpr physics::BodyDefinition kRoverDefinition{
 /// Returns kInvalidArgument. Whether a joint fits its bodies is checked by World::create().
 [[nodiscard]] Result<void> validate_scene(const Scene& scene);
 [[nodiscard]] Result<void> validate_rectangle(std::string_view name, const Rectangle& rectangle);
+
+/// Returns kInvalidArgument unless the motor of `joint` can reach `target`.
+[[nodiscard]] Result<void> validate_motor_target(const physics::JointDefinition& joint,
+                                                 physics::Fixed target);
 
 /// The prefix of scenes and checkpoints: `magic`, kWorldVersion and the engine version.
 void write_format_header(ByteWriter& writer, ByteView magic, physics::EngineVersion engine_version);

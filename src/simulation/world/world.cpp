@@ -97,9 +97,9 @@ const Controls& World::get_controls() const {
   return *std::visit([](const auto& world) { return &world.get_controls(); }, world_);
 }
 
-bool World::has_motor_target(JointId joint_id) const {
+std::optional<MotorTarget> World::find_motor_target(JointId joint_id) const {
   const auto* world = std::get_if<CurrentWorld>(&world_);
-  return world != nullptr && world->has_motor_target(joint_id);
+  return world != nullptr ? world->find_motor_target(joint_id) : std::nullopt;
 }
 
 const Ownership& World::get_ownership() const {

@@ -57,8 +57,8 @@ class World {
   [[nodiscard]] const Rectangle& get_bounds() const;
   [[nodiscard]] const Controls& get_controls() const;
   [[nodiscard]] const Ownership& get_ownership() const;
-  /// Returns true if the joint's motor steers toward a position. False for a frozen world.
-  [[nodiscard]] bool has_motor_target(JointId joint_id) const;
+  /// Returns nothing unless the joint's motor steers toward a position, and for a frozen world.
+  [[nodiscard]] std::optional<MotorTarget> find_motor_target(JointId joint_id) const;
   /// Returns nothing if the scene has no match. Valid until the world runs a tick or is moved.
   [[nodiscard]] std::optional<MatchReference> find_match() const;
 

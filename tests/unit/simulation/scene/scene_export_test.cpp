@@ -141,20 +141,70 @@ TEST(SceneExport, ReturnedMechanismKeepsItsStartsAndLimits) {
   EXPECT_EQ(actual.joints[0].upper_limit, physics::kFixedOne);
 }
 
-TEST(SceneExport, MotorThatMovesToATargetHoldsItsPosition) {
-  world::World world = create_world(R"({
-    "bodies": [{"name": "base", "type": "static", "size": [0.3, 0.3]},
-               {"name": "arm", "size": [2, 0.2], "position": [1, 0]}],
-    "joints": [{"type": "revolute", "body_a": "base", "body_b": "arm", "anchor_a": [0, 0],
-                "motor_force_max": 200}]})");
+std::string format_arm_scene(std::string_view joint_fields) {
+  return fmt::format(R"({{"gravity": [0, 0],
+    "bodies": [{{"name": "base", "type": "static", "size": [0.3, 0.3]}},
+               {{"name": "arm", "size": [2, 0.2], "position": [1, 0]}}],
+    "joints": [{{"body_a": "base", "body_b": "arm", "anchor_a": [0, 0], "motor_force_max": 200, {}}}]}})",
+                     joint_fields);
+}
+
+TEST(SceneExport, MotorCompletesItsMoveInTheCopyAndAfterEachReset) {
+  for (const auto& [fields, magnitude] :
+       {std::pair(R"("type": "revolute")", 2.5),
+        std::pair(R"("type": "revolute", "limits": [-1.4, 1.4])", 1.4),
+        std::pair(R"("type": "prismatic")", 2.5)}) {
+    SCOPED_TRACE(fields);
+    world::World world = create_world(format_arm_scene(fields));
+    // Without limits, the second move crosses the half turn.
+    for (const auto& [target, tick_count] :
+         {std::pair(-magnitude, 300), std::pair(magnitude, 10)}) {
+      run_command(world,
+                  world::SetMotorCommand{.joint_id = {1},
+                                         .speed = physics::to_fixed(1.5),
+                                         .target = physics::to_fixed(target)},
+                  tick_count);
+    }
+    world::World copy = create_world(export_scene(world).value());
+    run_command(world, world::SetPausedCommand{false}, 400);
+    for (const world::Command& command :
+         {world::Command(world::SetPausedCommand{false}), world::Command(world::ResetCommand{})}) {
+      run_command(copy, command, 400);
+      const physics::BodyDefinition expected =
+          get_scene(create_world(export_scene(world).value())).bodies.at(1);
+      const physics::BodyDefinition actual =
+          get_scene(create_world(export_scene(copy).value())).bodies.at(1);
+      EXPECT_NEAR(physics::to_double(actual.position.x), physics::to_double(expected.position.x),
+                  0.01);
+      EXPECT_NEAR(physics::to_double(actual.position.y), physics::to_double(expected.position.y),
+                  0.01);
+    }
+  }
+}
+
+TEST(SceneExport, MotorTargetNeedsAMotorThatReachesItAndEngineVersion5) {
+  for (const char* fields :
+       {R"("type": "revolute", "motor_target": 1)",
+        R"("type": "revolute", "motor_target": 4, "motor_speed": 1)",
+        R"("type": "prismatic", "motor_target": 2, "motor_speed": 1, "limits": [0, 1])"}) {
+    const Result<Bytes> bytes = compile_scene(format_arm_scene(fields));
+    ASSERT_FALSE(bytes) << fields;
+    EXPECT_THAT(bytes.error().message, testing::HasSubstr("needs a motor_speed"));
+  }
+  world::Scene scene = get_scene(
+      create_world(format_arm_scene(R"("type": "revolute", "motor_target": 1, "motor_speed": 1)")));
+  scene.engine_version = 4;
+  EXPECT_FALSE(world::decode_scene(world::encode_scene(scene)));
+
+  scene.motor_targets.clear();
+  world::World world = world::World::create(world::encode_scene(scene)).value();
   run_command(world,
               world::SetMotorCommand{
-                  .joint_id = {1}, .speed = physics::to_fixed(0.5), .target = physics::kFixedOne},
+                  .joint_id = {1}, .speed = physics::kFixedOne, .target = physics::kFixedOne},
               10);
-  ASSERT_NE(world.get_engine().find_joint({1}).value().motor_speed, 0);
-  world::World copy = create_world(export_scene(world).value());
-  run_command(copy, world::SetPausedCommand{false}, 300);
-  EXPECT_NEAR(physics::to_double(copy.get_engine().find_joint_position({1}).value()), 0, 0.01);
+  const world::Scene exported = get_scene(create_world(export_scene(world).value()));
+  EXPECT_THAT(exported.motor_targets, testing::IsEmpty());
+  EXPECT_EQ(exported.joints.at(0).motor_speed, 0);
 }
 
 TEST(SceneExport, BallThatRulesReturnKeepsItsStart) {
