@@ -141,11 +141,13 @@ test("each team has one link, which is not the plain student link", async (t) =>
   assert.equal(new Set(links).size, 3);
 });
 
-const todo = "known issue: only the browser that created a link has its token";
-test("a teacher's second browser copies the same student link", { todo }, async (t) => {
+test("a teacher's second browser copies the same student link", async (t) => {
   const { link, page } = await openMatch(t, []);
   const secondPage = await (await createProfile(t, fixture.browser))(link);
-  assert.equal(await copyWithButton(page, "Student"), await copyWithButton(secondPage, "Student"));
+  await waitForStatus(secondPage, "Live");
+  for (const name of ["Student", "Link for Blue"]) {
+    assert.equal(await copyWithButton(page, name), await copyWithButton(secondPage, name));
+  }
 });
 
 test("Show on a goal shows the ball at the goal, and not the kick-off", async (t) => {

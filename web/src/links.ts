@@ -119,8 +119,8 @@ async function isTokenAccepted(api: Api, arenaId: number, token: string): Promis
 }
 
 /**
- * Returns a usable link that this browser created earlier, or else a new one. A teacher link is
- * never stored.
+ * Returns a usable link that a page created earlier, or else a new one. The stored token keeps its
+ * text through a new sign-in or key. A teacher link is never stored or reused.
  */
 async function getShareLink(
   api: Api,
@@ -128,6 +128,8 @@ async function getShareLink(
   role: SharedRole,
   team?: string,
 ): Promise<Omit<ShareLink, "url">> {
+  const parentId = readTokenClaims(api.endpoint.token).linkId ?? null;
+  let linkId: number | undefined;
   for (const record of await api.listLinks(arenaId)) {
     const token = readItem("localStorage", getStorageKey(arenaId, record));
     const isUsable =
@@ -136,9 +138,18 @@ async function getShareLink(
     if (token && isUsable && isMatching && (await isTokenAccepted(api, arenaId, token))) {
       return { ...record, token };
     }
+    if (
+      isUsable &&
+      isMatching &&
+      record.parentId === parentId &&
+      record.participantLimit === LINK_PARTICIPANT_LIMIT
+    ) {
+      linkId ??= record.id;
+    }
   }
   const link = await api.createLink(arenaId, role, {
     team,
+    linkId,
     participantLimit: LINK_PARTICIPANT_LIMIT,
   });
   if (role !== "teacher") {

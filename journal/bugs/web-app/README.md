@@ -38,4 +38,5 @@ The web app and its code panel.
 - [A ring around a race ended the round before the last racer could finish](bug-ring-ends-race-early.md)
 - [The page said "saved" for text that the servers lacked, and lost edits](bug-saved-without-newest-version.md)
 - [Every position, size and color field of the scene editor failed](bug-scene-editor-fields-fail.md)
+- [A teacher's second browser created another student link](bug-second-browser-creates-link.md)
 - [On a slow connection, the editor opened JavaScript instead of the student's program](bug-slow-list-opens-wrong-language.md)

@@ -45,6 +45,14 @@ class Link(NamedTuple):
         return self.arena_id
 
 
+def read_token_claims(token: str) -> dict[str, Any]:
+    """Does not verify the signature."""
+    try:
+        return {**json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "=="))}
+    except (IndexError, TypeError, ValueError):
+        raise TickarenaError("unauthenticated", "token is not a JSON Web Token") from None
+
+
 def parse_link(link: str) -> Link:
     """Also undoes what mail software does: encoded separators and trailing punctuation."""
     url = urllib.parse.urlsplit(link.strip().replace("%23token", "#token"))
@@ -62,10 +70,7 @@ def parse_link(link: str) -> Link:
         return int(text) if text else None
 
     token = parameters["token"]
-    try:
-        arena_id = json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "==")).get("arena")
-    except (AttributeError, IndexError, ValueError):
-        raise TickarenaError("unauthenticated", "token is not a JSON Web Token") from None
+    arena_id = read_token_claims(token).get("arena")
     base_url = f"{url.scheme}://{url.netloc}" + re.sub(r"/(index\.html)?$", "", url.path)
     return Link(base_url, token, arena_id or read_id("arena"), read_id("experiment"))
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from ._http import TOKEN_ERROR_CODES, Link, request_join
+from ._http import TOKEN_ERROR_CODES, Link, read_token_claims, request_join
 from .types import TickarenaError
 
 
@@ -18,10 +18,17 @@ def join_with_stored_identity(link: Link, name: str) -> dict[str, Any]:
     """Joins with the stored identity if it is valid, and otherwise stores a new one."""
     lower_case_name = unicodedata.normalize("NFC", name.strip()).lower()
     key = f"{link.token}\n{_fold_case(lower_case_name)}"
+    # The tokens of one link differ if its teacher copies it with another token, or after a new key.
+    claims, link_key = read_token_claims(link.token), key
+    if "link_nonce" in claims and "sub" not in claims:
+        link_name = " ".join(str(claims.get(claim)) for claim in ("arena", "link", "link_nonce"))
+        link_key = f"{link_name}\n{_fold_case(lower_case_name)}"
     stored_token = _load_identity(key)
     if stored_token is None:
         # Release 0.2.0 stored identities under the lower-case name.
         stored_token = _load_identity(f"{link.token}\n{lower_case_name}")
+    if stored_token is None:
+        stored_token = _load_identity(link_key)
     if not (join := _join_if_valid(link, name, stored_token)):
         join = request_join(link, name)
         # Concurrent programs all adopt the identity of the first one that creates this entry.
@@ -29,7 +36,8 @@ def join_with_stored_identity(link: Link, name: str) -> dict[str, Any]:
         _write_identity(entry_key, join["token"], os.link)
         if (token := _load_identity(entry_key)) != join["token"]:
             join = _join_if_valid(link, name, token) or join
-    _write_identity(key, join["token"], os.replace)
+    for stored_key in {key, link_key}:
+        _write_identity(stored_key, join["token"], os.replace)
     return join
 
 

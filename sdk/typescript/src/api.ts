@@ -260,10 +260,16 @@ export class Api {
     return this.requestCreation(path, { tick, name }, idempotencyKey);
   }
 
+  /** With `linkId`, returns that link if it is valid and the caller could have created it. */
   createLink(
     arenaId: number,
     role: Exclude<Role, "admin">,
-    options: { ttlSeconds?: number; participantLimit?: number; team?: string } = {},
+    options: {
+      ttlSeconds?: number;
+      participantLimit?: number;
+      team?: string;
+      linkId?: number;
+    } = {},
   ): Promise<ShareLink> {
     const body = {
       role,
@@ -271,7 +277,8 @@ export class Api {
       participant_limit: options.participantLimit,
       team: options.team,
     };
-    const path = `/v1/arenas/${arenaId}/links?idempotency_key=${generateIdempotencyKey()}`;
+    const reuse = options.linkId ? `&link_id=${options.linkId}` : "";
+    const path = `/v1/arenas/${arenaId}/links?idempotency_key=${generateIdempotencyKey()}${reuse}`;
     return requestJson(this.endpoint, "POST", path, body);
   }
 

@@ -21,6 +21,8 @@ export interface TokenClaims {
   name?: string;
   /** The share link that the token is, or came from. */
   linkId?: number;
+  /** @internal With the ids, it names that link in every cluster. */
+  linkNonce?: string;
 }
 
 export interface Link extends Endpoint {
@@ -83,14 +85,17 @@ export function readTokenClaims(token: string): TokenClaims {
       .replaceAll("-", "+")
       .replaceAll("_", "/");
     const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
-    const { role, arena, sub, name, link } = JSON.parse(new TextDecoder().decode(bytes)) as {
+    const text = new TextDecoder().decode(bytes);
+    const { role, arena, sub, name, link } = JSON.parse(text) as {
       role: Role;
       arena?: number;
       sub?: string;
       name?: string;
       link?: number;
     };
-    return { role, arenaId: arena, subject: sub, name, linkId: link };
+    // A number would round it.
+    const linkNonce = /"link_nonce":(\d+)/.exec(text)?.[1];
+    return { role, arenaId: arena, subject: sub, name, linkId: link, linkNonce };
   } catch {
     throw new TickarenaError("unauthenticated", "token is not a JSON Web Token");
   }

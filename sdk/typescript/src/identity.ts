@@ -20,10 +20,15 @@ export async function joinWithStoredIdentity(
   };
   const lowerCaseName = name.trim().normalize().toLowerCase();
   const key = `${linkToken}\n${foldCase(lowerCaseName)}`;
+  // The tokens of one link differ if its teacher copies it with another token, or after a new key.
+  const { arenaId, linkId, linkNonce, subject } = readTokenClaims(linkToken);
+  const linkKey =
+    linkNonce && !subject ? `${arenaId} ${linkId} ${linkNonce}\n${foldCase(lowerCaseName)}` : key;
   // Release 0.2.0 stored identities under the lower-case name.
   const storedToken =
     (await useStorage(() => loadIdentity(key))) ??
-    (await useStorage(() => loadIdentity(`${linkToken}\n${lowerCaseName}`)));
+    (await useStorage(() => loadIdentity(`${linkToken}\n${lowerCaseName}`))) ??
+    (await useStorage(() => loadIdentity(linkKey)));
   let join = await joinIfValid(storedToken ?? "");
   if (!join) {
     const newJoin = await joinWithToken(linkToken);
@@ -32,7 +37,9 @@ export async function joinWithStoredIdentity(
     const token = await useStorage(() => createIdentity(entryKey, newJoin.token));
     join = (token !== newJoin.token && (await joinIfValid(token ?? ""))) || newJoin;
   }
-  await useStorage(() => storeIdentity(key, join.token));
+  for (const storedKey of new Set([key, linkKey])) {
+    await useStorage(() => storeIdentity(storedKey, join.token));
+  }
   return join;
 }
 

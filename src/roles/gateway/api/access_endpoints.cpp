@@ -88,6 +88,9 @@ Result<void> AccessEndpoints::create_link(const CallPointer& call) {
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
   Result<api::LinkRequest> request = api::parse_link_request(call->request.body, wall_time);
   TICKARENA_RETURN_IF_ERROR(request);
+  const Result<uint64_t> link_id =
+      api::parse_query_integer(call->request, "link_id", 0, UINT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(link_id);
   const TokenClaims& creator = call->claims;
   TokenClaims& claims = request->claims;
   claims.arena_id = call->arena_id;
@@ -102,14 +105,54 @@ Result<void> AccessEndpoints::create_link(const CallPointer& call) {
         (creator.expires_at - wall_time).count(), (claims.expires_at - wall_time).count());
     claims.expires_at = creator.expires_at;
   }
-  if (!request->team_name) {
-    return store_link(call, claims, request->participant_limit, notice);
+  // Another teacher's link could outlive the caller's token.
+  if (*link_id != 0 && claims.role != Role::kTeacher) {
+    reuse_link(call, std::move(*request), *link_id);
+    return {};
   }
-  if (claims.role != Role::kStudent) {
+  return create_new_link(call, *request, notice);
+}
+
+void AccessEndpoints::reuse_link(const CallPointer& call, api::LinkRequest request,
+                                 uint64_t link_id) {
+  const auto respond = [this, call, request = std::move(request),
+                        link_id](const pb::ArenaResponse& listed) -> Result<void> {
+    const auto& links = listed.link_list().links();
+    const auto link = std::ranges::find(links, link_id, &pb::ShareLink::link_id);
+    if (link == links.end() || link->is_revoked() ||
+        link->expires_at_unix_s() <= environment_.get_wall_time().time_since_epoch().count() ||
+        link->parent_link_id() != call->claims.link_id ||
+        link->role() != get_role_name(request.claims.role) ||
+        link->team_name() != request.team_name.value_or("")) {
+      return create_new_link(call, request, {});
+    }
+    TokenClaims claims = request.claims;
+    claims.expires_at = std::chrono::sys_seconds(std::chrono::seconds(link->expires_at_unix_s()));
+    TICKARENA_RETURN_IF_ERROR(add_origin(call->claims, claims));
+    call->respond(make_link_response(call->claims, std::move(claims), *link, {}));
+    return {};
+  };
+  pb::ArenaRequest query;
+  query.set_links_arena_id(call->arena_id.value);
+  requester_.send_request(get_partition_id(call->arena_id), std::move(query),
+                          [call, respond](const Result<pb::ArenaResponse>& response) {
+                            if (const Result<void> result = response.and_then(respond); !result) {
+                              call->respond(tl::unexpected(result.error()));
+                            }
+                          });
+}
+
+Result<void> AccessEndpoints::create_new_link(const CallPointer& call,
+                                              const api::LinkRequest& request,
+                                              const std::string& notice) {
+  if (!request.team_name) {
+    return store_link(call, request.claims, request.participant_limit, notice);
+  }
+  if (request.claims.role != Role::kStudent) {
     return make_error(ErrorCode::kInvalidArgument, "team needs role=student");
   }
   load_match_definition(
-      replays_, call, [this, call, link = *request](const match::Definition& definition) {
+      replays_, call, [this, call, link = request](const match::Definition& definition) {
         return api::find_team_number(definition, *link.team_name).and_then([&](uint8_t team) {
           pb::ShareLink team_fields;
           team_fields.set_team(team);
@@ -120,10 +163,7 @@ Result<void> AccessEndpoints::create_link(const CallPointer& call) {
   return {};
 }
 
-Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims claims,
-                                         uint32_t participant_limit, const std::string& notice,
-                                         const pb::ShareLink& team_fields) {
-  const TokenClaims& creator = call->claims;
+Result<void> AccessEndpoints::add_origin(const TokenClaims& creator, TokenClaims& claims) const {
   claims.issued_at = creator.issued_at;
   claims.issuer_key_hash = creator.issuer_key_hash;
   claims.creator_token = creator.creator_token;
@@ -148,6 +188,28 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   }
   // Invalid claims must fail before the link is stored.
   TICKARENA_RETURN_IF_ERROR(authority_.sign_token(claims));
+  return {};
+}
+
+Result<HttpResponse> AccessEndpoints::make_link_response(const TokenClaims& creator,
+                                                         TokenClaims claims,
+                                                         const pb::ShareLink& link,
+                                                         const std::string& notice) const {
+  claims.link_id = link.link_id();
+  claims.link_nonce = link.nonce();
+  // If the creator's key was deleted meanwhile, its successor must not sign the link.
+  return authority_.check_credential(make_credential(creator))
+      .and_then([&] { return authority_.sign_token(claims); })
+      .map([&](const std::string& token) {
+        return api::make_token_response(token, claims, cluster_.get_description(), notice);
+      });
+}
+
+Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims claims,
+                                         uint32_t participant_limit, const std::string& notice,
+                                         const pb::ShareLink& team_fields) {
+  const TokenClaims& creator = call->claims;
+  TICKARENA_RETURN_IF_ERROR(add_origin(creator, claims));
   pb::AccessChange change;
   pb::ShareLink& link = *change.mutable_created_link();
   link = team_fields;
@@ -157,24 +219,17 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   link.set_participant_limit(participant_limit);
   link.set_parent_link_id(creator.link_id);
   link.set_nonce(environment_.generate_random());
-  submit_access_change(
-      call, std::move(change),
-      [this, call, claims = std::move(claims), credential = make_credential(creator),
-       notice](const pb::AccessChangeResult& result) mutable {
-        claims.link_id = result.link().link_id();
-        claims.link_nonce = result.link().nonce();
-        if (find_client_key(*call, cluster_.get_version())) {
-          // A repeated request gets the link of the first one, which expires earlier.
-          claims.expires_at =
-              std::chrono::sys_seconds(std::chrono::seconds(result.link().expires_at_unix_s()));
-        }
-        // If the creator's key was deleted meanwhile, its successor must not sign the link.
-        return authority_.check_credential(credential)
-            .and_then([&] { return authority_.sign_token(claims); })
-            .map([&](const std::string& token) {
-              return api::make_token_response(token, claims, cluster_.get_description(), notice);
-            });
-      });
+  submit_access_change(call, std::move(change),
+                       [this, call, claims = std::move(claims),
+                        notice](const pb::AccessChangeResult& result) mutable {
+                         if (find_client_key(*call, cluster_.get_version())) {
+                           // A repeated request gets the link of the first one, which expires
+                           // earlier.
+                           claims.expires_at = std::chrono::sys_seconds(
+                               std::chrono::seconds(result.link().expires_at_unix_s()));
+                         }
+                         return make_link_response(call->claims, claims, result.link(), notice);
+                       });
   return {};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/gateway/api/api_call.hpp"
+#include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/jobs/replay_jobs.hpp"
 #include "roles/gateway/jobs/verification_waiter.hpp"
 #include "simulation/formats/command.hpp"
@@ -37,6 +38,17 @@ class AccessEndpoints {
   Result<void> export_scene(const CallPointer& call);
 
  private:
+  Result<void> create_new_link(const CallPointer& call, const api::LinkRequest& request,
+                               const std::string& notice);
+  /// Responds with a token for the link `link_id` if that is valid, has the role and team of
+  /// `request`, and has the caller's link as its parent. Otherwise creates a link.
+  void reuse_link(const CallPointer& call, api::LinkRequest request, uint64_t link_id);
+  /// Adds the claims by which a revocation of `creator` covers the link, and validates the result.
+  Result<void> add_origin(const TokenClaims& creator, TokenClaims& claims) const;
+  [[nodiscard]] Result<HttpResponse> make_link_response(const TokenClaims& creator,
+                                                        TokenClaims claims,
+                                                        const pb::ShareLink& link,
+                                                        const std::string& notice) const;
   /// Responds with the JSON that `format` returns for the newest verified tick.
   Result<void> inspect_world(const CallPointer& call, const ReplayJobs::WorldReader& format);
   using AccessFormatter = std::function<Result<HttpResponse>(const pb::AccessChangeResult&)>;
