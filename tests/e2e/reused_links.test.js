@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { Api, joinArena, parseLink } from "tickarena";
 import { startCluster } from "./cluster.js";
@@ -38,7 +37,6 @@ test("link_id returns only a valid link that the caller could have created", asy
 });
 
 test("two tokens of one link give one participant in both SDKs", async () => {
-  process.env.XDG_STATE_HOME = join(cluster.directory, "state");
   const { id } = await cluster.createArena({ kind: "empty" });
   const link = await cluster.api.createLink(id, "student");
   const urls = [link.url];

@@ -132,14 +132,34 @@ class CopiedDirectoryTest(DeploymentTest):
         original = path.rename(self.directory / "renamed")
         self.assert_renamed_original_is_separate(copy, original, token)
 
-    def test_directory_with_eight_keys_starts_after_its_inode_changed(self) -> None:
+    def test_copy_without_an_inode_file_gets_a_key_at_the_path_of_its_original(self) -> None:
+        path = self.create_original()
+        token = self.sign_token(path)
+        (path / "inode").unlink()
+        original = path.rename(self.directory / "renamed")
+        shutil.copytree(original, path)
+        self.assert_renamed_original_is_separate(path, original, token)
+
+    def test_directory_with_eight_keys_and_a_new_inode_starts_only_if_declared_no_copy(
+        self,
+    ) -> None:
         path = self.create_original()
         keys = (path / "token.key").read_text().strip() + "\n"
         keys += "".join(f"{index:064}\n" for index in range(7))
         (path / "token.key").write_text(keys)
         (path / "inode").write_text("0")
+        process = self.start_process(
+            "refused", [EXECUTABLE, "up", "--data-directory", path, "--port", "0"]
+        )
+        self.addCleanup(stop_process, process)
+        wait_until(
+            "an exit or a start", lambda: process.poll() or "Ctrl-C" in self.read_log("refused")
+        )
+        self.assertIn("make its file `inode` empty", self.read_log("refused"))
+        (path / "inode").write_text("")
         self.start_local_cluster(path)
         self.assertEqual((path / "token.key").read_text(), keys)
+        self.assertEqual((path / "inode").read_text(), "")
 
     def test_tokens_of_a_copy_outlast_a_move_and_a_restore(self) -> None:
         copy, moved, restored = (self.directory / name for name in ("copy", "moved", "restored"))

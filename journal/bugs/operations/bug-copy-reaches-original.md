@@ -16,8 +16,10 @@ first start also the original's absolute paths.
 
 A second tester showed that a copy still got no key if its original had been renamed: at the original's path, the inode was ignored, and a
 directory of 0.4.0, which has no recorded inode, counted as moved. Now any other inode is a copy, and so is a new path without a recorded one.
-At an unchanged path, a full `token.key` causes a warning instead of a refusal, because some file systems renumber inodes at each mount.
-A copy of a 0.4.0 directory at its original's path is still not recognized.
+
+That left two cases at the original's path: a directory of 0.4.0, and a full `token.key`, which only caused a warning because some file systems renumber inodes at each mount.
+Nothing in a directory of 0.4.0 tells a copy from its original, since times depend on the tool that copied it, so each now gets a key once. A full file is refused,
+and an empty file `inode` turns the comparison off, which also stops such file systems from gaining a key at each mount.
 
 **Options that failed on paper.**
 
@@ -28,6 +30,6 @@ A copy of a 0.4.0 directory at its original's path is still not recognized.
 | A new key for every new path | A cluster has at most 8 keys, so the eighth move would fail |
 | Commands require the lock of a running `up` | It misses `--config`, and the probe can make a starting `up` fail |
 
-**Cost.** One of the 8 keys for each generation of copies, and for the first move of a 0.4.0 directory. A restore of a copy needs the copy's `token.key`.
+**Cost.** One of the 8 keys for each generation of copies, and for the upgrade of a 0.4.0 directory. A restore of either needs its new `token.key`.
 
 **Tests.** `test_copied_directory.py`, `RouterSelector.CopyOfAClusterListsNoRouterOfItsOriginal`.

@@ -1,7 +1,6 @@
 #include "app/local_cluster/cluster_directory.hpp"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -229,17 +228,16 @@ class DirectoryBuilder {
       const fs::path previous_root = get_cluster_root(*previous);
       const bool has_new_path = !fs::equivalent(previous_root, root_, error);
       const Result<std::string> previous_inode = read_text_file(root_ / "inode", kKeyBytesMax);
+      if (previous_inode == "") {
+        // The operator's statement that the file system assigns new inode numbers at each mount.
+        inode_.clear();
+      }
       // A move has no original, so it uses none of the few keys that a cluster can have. Release
-      // 0.4.0 recorded no inode, so its moves count as copies, and it gave a copy no key.
-      const bool is_copy = previous_inode ? *previous_inode != inode_ ||
-                                                (has_new_path && fs::exists(previous_root, error))
-                                          : has_new_path || !previous->cluster.instance_id.empty();
-      if (const Result<void> added = is_copy ? add_signing_key() : Result<void>{}; !added) {
-        if (has_new_path || added.error().code != ErrorCode::kInvalidArgument) {
-          return added;
-        }
-        // Some file systems assign new inode numbers at each mount, which must not prevent a start.
-        spdlog::warn("{}", added.error().message);
+      // 0.4.0 recorded no inode, so each of its directories may be a copy.
+      const bool is_copy = previous_inode != inode_ ||
+                           (has_new_path && (inode_.empty() || fs::exists(previous_root, error)));
+      if (is_copy) {
+        TICKARENA_RETURN_IF_ERROR(add_signing_key(has_new_path));
       }
       instance_id_ = has_new_path || is_copy ? generate_token_key().substr(0, 16)
                                              : previous->cluster.instance_id;
@@ -248,16 +246,18 @@ class DirectoryBuilder {
   }
 
   /// The earlier keys stay, and so do their tokens.
-  Result<void> add_signing_key() {
+  Result<void> add_signing_key(bool has_new_path) {
     const fs::path path = root_ / "token.key";
     const Result<std::string> previous_keys = read_text_file(path, kKeyBytesMax);
     TICKARENA_RETURN_IF_ERROR(previous_keys);
     const std::string keys = generate_token_key() + "\n" + *previous_keys;
     if (const auto parsed = parse_token_keys(keys, {}); !parsed) {
-      return make_error(parsed.error().code,
-                        "{} is a copy, and needs a further key in {}: {}; remove the line of a key "
-                        "whose links the copy does not need",
-                        root_.string(), path.string(), parsed.error().message);
+      return make_error(
+          parsed.error().code,
+          "{} may be a copy, and needs a further key in {}: {}; remove the line of a key "
+          "whose links it does not need{}",
+          root_.string(), path.string(), parsed.error().message,
+          has_new_path ? "" : ", or, if it is no copy, make its file `inode` empty");
     }
     return write_private_file(path, keys);
   }
