@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Api, joinArena } from "tickarena";
+import { Api, createSimulation, joinArena, Robot } from "tickarena";
 import {
   clickButton,
   joinInBrowser,
@@ -187,20 +187,58 @@ test("JavaScript can wait for the input deadline", { todo: deadlineTodo }, async
   assert.match(await runProgram(page, "await arena.waitForInputDeadline();"), /^Finished/);
 });
 
-const practiceTodo = "known issue: the clock of practice runs while the program loads";
-test(
-  "a program in practice starts at the scene's first step",
-  { todo: practiceTodo },
-  async (t) => {
-    const links = await fixture.cluster.createArena(SCENE);
+for (const [language, source] of [
+  [
+    "JavaScript",
+    `const compute = () => { for (const end = Date.now() + 60; Date.now() < end; ); };
+for (let index = 0; index < 4; index++) {
+  compute();
+  await robot.setWheelSpeeds(2, index);
+  await robot.waitSeconds(0.1);
+}
+await robot.driveDistance(0.2);
+console.log(await robot.getX(), await robot.getY());`,
+  ],
+  [
+    "Python",
+    `for index in range(4):
+    sum(range(300000))
+    robot.set_wheel_speeds(2, index)
+    robot.wait_seconds(0.1)
+robot.drive_distance(0.2)
+print(robot.get_x(), robot.get_y())`,
+  ],
+]) {
+  test(`${language} in practice ends where it does offline, however long it computes`, async (t) => {
+    // The ball would reach the rover later in a program that started earlier.
+    const scene = {
+      ...SCENE,
+      linear_damping: 0.5,
+      bodies: [{ radius: 0.4, position: [1.5, 0], velocity: [-3, 0] }],
+    };
+    const links = await fixture.cluster.createArena(scene);
     const [page] = await joinInBrowser(t, fixture.browser, [links.student]);
     await clickButton(page, "Code");
     await clickButton(page, "Practice");
     await waitForStatus(page, "Practice");
-    await page.getByLabel("Language").selectOption("JavaScript");
+    await page.getByLabel("Language").selectOption(language);
     await page.locator("#language:enabled").waitFor();
-    const stepCount = parseInt(await runProgram(page, "console.log(arena.stepCount);"));
-    // The first step claims the rover.
-    assert.ok(stepCount <= 1, `stepCount=${stepCount}`);
-  },
-);
+    const robot = new Robot(await createSimulation(scene));
+    for (let index = 0; index < 4; index++) {
+      await robot.setWheelSpeeds(2, index);
+      await robot.waitSeconds(0.1);
+    }
+    await robot.driveDistance(0.2);
+    const expected = [await robot.getX(), await robot.getY()];
+    for (let run = 0; run < 2; run++) {
+      const position = (await runProgram(page, source))
+        .match(/^(\S+) (\S+)$/m)
+        .slice(1)
+        .map(Number);
+      assert.deepEqual(
+        position.map((value) => value.toFixed(6)),
+        expected.map((value) => value.toFixed(6)),
+      );
+    }
+  });
+}

@@ -1,4 +1,4 @@
-import { Api, type Arena, type Simulation } from "tickarena";
+import { Api, type Arena } from "tickarena";
 import { ApprovedNames } from "./approved_names";
 import { CameraControls } from "./camera_controls";
 import type { CodePanelOptions } from "./code/code_panel";
@@ -14,7 +14,7 @@ import { MatchDisplay } from "./match_display";
 import { describeError, reportOutcome } from "./messages";
 import { PermissionsMenu } from "./permissions_menu";
 import { PointerTools } from "./pointer_tools";
-import { setPracticeMode, startPractice } from "./practice";
+import { setPracticeMode, type SimulationClock, startPractice } from "./practice";
 import { importCodePanel } from "./program_loader";
 import { Playback } from "./render/playback";
 import { Renderer } from "./render/renderer";
@@ -106,8 +106,11 @@ function addGripperButton(arena: Arena, onInput: () => void): void {
   arena.on("tick", () => (button.ariaPressed = String(isHolding())));
 }
 
-/** Returns the private simulation, if the link asks for one and it could be started. */
-async function addPracticeToggle(link: PageLink, arena: Arena): Promise<Simulation | undefined> {
+/** Returns the clock of the private simulation, if the link asks for one and it could be started. */
+async function addPracticeToggle(
+  link: PageLink,
+  arena: Arena,
+): Promise<SimulationClock | undefined> {
   const reportFailure = (error: unknown) =>
     void showToast(`Practice could not be started. ${describeError(error)}`);
   const practice = link.isPractice ? await startPractice(arena).catch(reportFailure) : undefined;
@@ -130,8 +133,9 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
     joinWithStoredIdentity(link, arenaId),
     Renderer.create(getElement("stage")),
   ]);
-  const practice =
+  const practiceClock =
     liveArena.role === "spectator" ? undefined : await addPracticeToggle(link, liveArena);
+  const practice = practiceClock?.simulation;
   const arena = practice ?? liveArena;
   // For the browser's console and for tests.
   Object.assign(window, { arena, camera: renderer.camera });
@@ -148,7 +152,7 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
     const inputReporter = !practice && arena.getMatch() ? new InputReporter(arena) : undefined;
     const reportKeys = () => inputReporter?.reportKeys();
     startSteering(arena, reportKeys);
-    addCodeToggle(liveArena, { linkToken: link.token, practice, inputReporter });
+    addCodeToggle(liveArena, { linkToken: link.token, practiceClock, inputReporter });
     if (arena.getMatch()?.gripperReach) {
       addGripperButton(arena, reportKeys);
     }

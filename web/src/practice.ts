@@ -4,25 +4,33 @@ const TICK_MS = 1000 / TICKS_PER_SECOND;
 /** A slower device, or a hidden tab, runs in slow motion. */
 const BACKLOG_TICK_COUNT_MAX = 4;
 
-/** Runs `simulation` in real time. Returns a function that stops it. */
-export function startClock(simulation: Simulation): () => void {
-  let dueTime = performance.now();
-  const timer = setInterval(() => {
+/** Runs `simulation` in real time. */
+export class SimulationClock {
+  /** While this is set, a due step runs only if it returns true. */
+  requestStep?: () => boolean;
+  private dueTime = performance.now();
+  private readonly timer = setInterval(() => this.runDueSteps(), TICK_MS / 2);
+
+  constructor(readonly simulation: Simulation) {}
+
+  runDueSteps(): void {
     const now = performance.now();
-    dueTime = Math.max(dueTime, now - BACKLOG_TICK_COUNT_MAX * TICK_MS);
-    for (; dueTime <= now; dueTime += TICK_MS) {
-      simulation.step();
+    this.dueTime = Math.max(this.dueTime, now - BACKLOG_TICK_COUNT_MAX * TICK_MS);
+    for (; this.dueTime <= now && (this.requestStep?.() ?? true); this.dueTime += TICK_MS) {
+      this.simulation.step();
     }
-  }, TICK_MS / 2);
-  return () => clearInterval(timer);
+  }
+
+  stop(): void {
+    clearInterval(this.timer);
+  }
 }
 
-/** A private copy of the scene of `arena`, which runs in this page. */
-export async function startPractice(arena: Arena): Promise<Simulation> {
+/** Starts a private copy of the scene of `arena`, which runs in this page. */
+export async function startPractice(arena: Arena): Promise<SimulationClock> {
   const api = new Api({ baseUrl: arena.baseUrl, token: arena.identityToken });
-  const simulation = await createSimulation(await api.getScene(arena.id), { stepsOnWait: false });
-  startClock(simulation);
-  return simulation;
+  const scene = await api.getScene(arena.id);
+  return new SimulationClock(await createSimulation(scene, { stepsOnWait: false }));
 }
 
 /** Reloads the page in the other mode. The tab keeps its identity, and a teacher's token. */

@@ -30,7 +30,7 @@ The web app and its code panel.
 - [A replay from before the retained history got 400](bug-lead-replay-before-first-tick.md)
 - [A login page confirmed a revocation](bug-login-page-confirms-request.md)
 - [A lesson overwrote the previous lesson's program](bug-one-draft-per-name.md)
-- [Practice does not repeat itself (open)](bug-practice-does-not-repeat.md)
+- [Practice did not repeat itself](bug-practice-does-not-repeat.md)
 - [Some valid programs differ in the page from the SDKs (open)](bug-programs-differ-from-sdks.md)
 - [The Push tool made light bodies oscillate](bug-push-oscillates.md)
 - [Python in the page skipped actions and printed "Finished."](bug-python-skips-waits.md)

@@ -1,10 +1,11 @@
-import { Api, type Arena, type ProgramLanguage, type Simulation } from "tickarena";
+import { Api, type Arena, type ProgramLanguage } from "tickarena";
 import { copyLink } from "../clipboard";
 import { createButton, setMenuAction } from "../controls";
 import { createElement, getElement, showToast } from "../dom";
 import type { InputReporter } from "../input_reporter";
 import { makeLink } from "../links";
 import { reportError } from "../messages";
+import type { SimulationClock } from "../practice";
 import { DraftEditor, waitBriefly } from "./draft_editor";
 import { Drafts } from "./drafts";
 import { getExamples } from "./examples";
@@ -22,7 +23,7 @@ export interface CodePanelOptions {
   /** The token of the page's link. */
   linkToken: string;
   /** Replaces the arena as the target of programs. Each run resets it. */
-  practice?: Simulation;
+  practiceClock?: SimulationClock;
   inputReporter?: InputReporter;
 }
 
@@ -146,7 +147,8 @@ class CodePanel {
 
   private runProgram(): void {
     const { editor, language } = this.draftEditor;
-    const { practice, inputReporter } = this.options;
+    const { practiceClock, inputReporter } = this.options;
+    const practice = practiceClock?.simulation;
     const previousCompletion = (this.run?.stop() ?? Promise.resolve()).then(
       () => void practice?.reset(),
     );
@@ -171,6 +173,7 @@ class CodePanel {
         this.stopButton.disabled = true;
         inputReporter?.setProgram(undefined);
       },
+      practiceClock,
     );
     this.run = run;
     inputReporter?.setProgram(saveProgram);

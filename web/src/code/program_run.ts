@@ -1,4 +1,5 @@
 import type { Arena, CommandOutcome, TickarenaError } from "tickarena";
+import type { SimulationClock } from "../practice";
 import { HeldCommands } from "./held_commands";
 import { ProgramSandbox } from "./program_sandbox";
 import {
@@ -32,16 +33,24 @@ export class ProgramRun {
   private isViewInTransit = false;
   private isViewOutdated = false;
   private sensorParameters?: string;
+  /** Of the messages to the worker, without barriers. */
+  private messageCount = 0;
+  /** "idle": the program has reacted to every message, and waits for the next step. */
+  private phase: "loading" | "running" | "awaitingBarrier" | "idle" = "loading";
   /** Set when the program ends. Resolves once the run sends no further command. */
   private completion?: Promise<void>;
 
-  /** The program starts after `previousCompletion`, so that no earlier brake replaces its drive. */
+  /**
+   * The program starts after `previousCompletion`, so that no earlier brake replaces its drive.
+   * `clock`, that of a simulated `arena`, steps only while the program waits, so that runs repeat.
+   */
   constructor(
     private readonly arena: Arena,
     program: Program,
     private readonly previousCompletion: Promise<void>,
     private readonly printLine: (line: OutputLine) => void,
     private readonly onEnd: () => void,
+    private readonly clock?: SimulationClock,
   ) {
     this.heldCommands = new HeldCommands(arena);
     void this.waitForBrake(previousCompletion).then(
@@ -74,6 +83,10 @@ export class ProgramRun {
       arena.on("status", () => this.sendView()),
       arena.on("close", reportClosure),
     ];
+    if (this.clock) {
+      this.clock.requestStep = () => this.requestStep();
+      this.listenerRemovers.push(() => delete this.clock?.requestStep);
+    }
     this.sendMessage({ type: "start", ...program });
     this.sendView();
   }
@@ -111,23 +124,46 @@ export class ProgramRun {
   }
 
   private sendMessage(message: PageMessage): void {
+    this.messageCount++;
+    this.phase = this.phase === "idle" ? "running" : this.phase;
     this.sandbox?.sendMessage(message);
+  }
+
+  /** Returns true once for each barrier that finds the program idle. */
+  private requestStep(): boolean {
+    if (this.phase === "running" && !this.isViewInTransit) {
+      this.phase = "awaitingBarrier";
+      this.sandbox?.sendMessage({ type: "barrier", messageCount: this.messageCount });
+    }
+    const isIdle = this.phase === "idle";
+    this.phase = isIdle ? "running" : this.phase;
+    return isIdle;
   }
 
   private sendView(): void {
     this.isViewOutdated = this.isViewInTransit;
     if (!this.isViewInTransit) {
       this.isViewInTransit = true;
-      this.sendMessage({ type: "view", view: copyView(this.arena, this.sensorParameters) });
+      const view = copyView(this.arena, this.sensorParameters);
+      // While the clock waits for the program, no view becomes outdated.
+      this.sendMessage({ type: "view", view: this.clock ? { ...view, copiedAt: Infinity } : view });
       this.results.splice(0).forEach((result) => this.sendMessage(result));
     }
   }
 
   private handleMessage(message: WorkerMessage): void {
     switch (message.type) {
+      case "loaded":
+        this.phase = "running";
+        return;
+      case "barrier":
+        this.phase = message.messageCount === this.messageCount ? "idle" : "running";
+        return this.clock?.runDueSteps();
       case "viewReceived":
         this.isViewInTransit = false;
-        return this.isViewOutdated || message.isOutdated ? this.sendView() : undefined;
+        return this.isViewOutdated || message.isOutdated
+          ? this.sendView()
+          : this.clock?.runDueSteps();
       case "call":
         return void this.callArena(message);
       case "output":

@@ -190,11 +190,13 @@ async function runProgram(view: ViewCopy): Promise<void> {
   trackTimers();
   listStoresAsEmpty();
   const { source, python } = program;
+  const reportLoaded = () => sendMessage({ type: "loaded" });
   if (python) {
     globalThis.eval(python.script);
     const runPython = Reflect.get(self, "runPython") as RunPython;
-    await runPython(source, python.wasmFile, robot, new RobotSensors(robotArena));
+    await runPython(source, python.wasmFile, robot, new RobotSensors(robotArena), reportLoaded);
   } else {
+    reportLoaded();
     await compileProgram(source, sdkExports)();
   }
   hasReturned = true;
@@ -229,6 +231,8 @@ function handleView(view: ViewCopy): void {
 function handleMessage({ data: message }: MessageEvent<PageMessage>): void {
   if (message.type === "start") {
     program = message;
+  } else if (message.type === "barrier") {
+    sendMessage(message);
   } else if (message.type === "result") {
     handleResult(message);
   } else if (hasReturned && !arena?.hasListeners && pendingCalls.size + timerIds.size === 0) {

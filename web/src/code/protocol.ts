@@ -72,9 +72,13 @@ export interface Program {
 export type PageMessage =
   | ({ type: "start" } & Program)
   | { type: "view"; view: ViewCopy }
+  /** The worker returns it once the program has reacted to the `messageCount` earlier messages. */
+  | { type: "barrier"; messageCount: number }
   | { type: "result"; callId: number; value?: unknown; error?: string; code?: ErrorCode };
 
 export type WorkerMessage =
+  | { type: "loaded" }
+  | { type: "barrier"; messageCount: number }
   | { type: "viewReceived"; isOutdated: boolean }
   | { type: "call"; callId: number; method: ForwardedMethod; parameters: unknown[] }
   | { type: "output"; line: OutputLine }

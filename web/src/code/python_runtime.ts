@@ -48,6 +48,7 @@ async function runPython(
   wasmFile: ArrayBuffer,
   robot: Robot,
   sensors: RobotSensors,
+  onLoaded?: () => void,
 ): Promise<void> {
   const [actionNames, sensorNames] = [Object.keys(ACTIONS), Object.keys(SENSORS)];
   // The loader takes only a URL, and the sandbox has no network.
@@ -101,6 +102,7 @@ async function runPython(
   keepOrder(program);
   insertAwaits(program, actionNames, [...actionNames, ...sensorNames, ...SLEEP_NAMES]);
   const { text, lineNumbers } = program.applyEdits();
+  onLoaded?.();
   try {
     await runSource(text, lineNumbers);
     await runSource('__import__("_waits").check_waits()', lineNumbers);

@@ -7,7 +7,7 @@ import { addShortcutListener, createElement, getElement, showHeading, showPage }
 import { makeLink, type PageLink } from "../links";
 import { MatchDisplay } from "../match_display";
 import { describeError } from "../messages";
-import { startClock } from "../practice";
+import { SimulationClock } from "../practice";
 import { Renderer } from "../render/renderer";
 import { showSidePanel } from "../side_panel";
 import { startSteering } from "../steering";
@@ -42,7 +42,7 @@ class SceneEditor implements GestureHandler {
   private selection?: scenes.ItemReference;
   private drag?: { start: Vector; end: Vector };
   /** Set during a preview. */
-  private stopClock?: () => void;
+  private clock?: SimulationClock;
   private readonly overlay = document.createElementNS(SVG_NAMESPACE, "svg");
   private overlayState = "";
   private readonly itemFields = createElement("div", { className: "fields" });
@@ -104,7 +104,7 @@ class SceneEditor implements GestureHandler {
   }
 
   beginGesture(point: Vector): boolean {
-    if (this.stopClock) {
+    if (this.clock) {
       return false;
     }
     if (this.tool === "Select") {
@@ -168,7 +168,7 @@ class SceneEditor implements GestureHandler {
       scenes.moveItem(selected, { x: end.x - start.x, y: end.y - start.y });
       shapes.push(createShape(selected, "selected"));
     }
-    this.overlay.replaceChildren(...(this.stopClock ? [] : shapes));
+    this.overlay.replaceChildren(...(this.clock ? [] : shapes));
   }
 
   private readonly changeScene = (edit: (scene: scenes.SceneDocument) => void) =>
@@ -194,7 +194,7 @@ class SceneEditor implements GestureHandler {
 
   private togglePreview(): Promise<void> {
     return this.showErrorOf(async () => {
-      if (this.stopClock) {
+      if (this.clock) {
         return this.history.moveBy(0);
       }
       this.showSimulation(
@@ -205,8 +205,8 @@ class SceneEditor implements GestureHandler {
   }
 
   private showSimulation(simulation: Simulation, isPreview = false): void {
-    this.stopClock?.();
-    this.stopClock = isPreview ? startClock(simulation) : undefined;
+    this.clock?.stop();
+    this.clock = isPreview ? new SimulationClock(simulation) : undefined;
     this.simulation = simulation;
     this.renderer.invalidateShapes();
     this.overlayState = "";
