@@ -51,10 +51,10 @@ The client core and the SDKs.
 - [A fast control loop got its commands applied 2 s late](bug-sdk-flood-delay.md)
 - [A value that is no id named another object](bug-sdk-id-arguments.md)
 - [More than 16 connected sessions of one identity evicted each other](bug-sessions-evict-each-other.md)
-- [A drive on open ground returns false in a side view (open)](bug-side-view-drive-reports-blocked.md)
+- [A drive on open ground returned false in a side view](bug-side-view-drive-reports-blocked.md)
 - [A slow downlink made the SDKs refuse a third of their commands](bug-slow-link-refuses-commands.md)
 - [A client's doubled timeouts lasted through a healthy connection](bug-timeout-backoff-never-expires.md)
-- [A turn miscounts its revolutions after a snapshot (open)](bug-turn-miscounts-after-snapshot.md)
+- [A turn miscounted its revolutions after a snapshot](bug-turn-miscounts-after-snapshot.md)
 - [After a failed seek, a TypeScript replay named the wrong tick](bug-typescript-failed-seek.md)
 - [Both SDKs said `unavailable` for a request that took effect](bug-unavailable-after-change.md)
 - [A declined correction or team change looked done](bug-unknown-result-reported-as-success.md)

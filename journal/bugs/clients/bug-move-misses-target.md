@@ -14,7 +14,7 @@ Independent fault tests found each of these. All causes were in `RoverMotion` an
 | Readings continued after a move | Its sensor was never removed | It is removed |
 
 A drive that ends over 6 mm beside its line now returns false, where it returned true. One that begins while the rover spins first waits for it to stop.
-After a snapshot, the revolutions of its gap are estimated for the default floor; on another floor the heading is right, but the count may be wrong.
+After a snapshot, the revolutions of its gap are [estimated](bug-turn-miscounts-after-snapshot.md).
 [beginners-api.md](../../beginners-api.md#moves) has the attempts.
 
 Tests: `RoverMotionFaults.*`, `BoundClientTest.MoveRemovesItsSensorWhenItEnds`, and the tests of moves in sdk/python/tests.

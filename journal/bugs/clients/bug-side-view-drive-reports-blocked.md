@@ -1,9 +1,10 @@
-# A drive on open ground returns false in a side view (open)
+# A drive on open ground returned false in a side view
 
-An independent fault test ran `drive_distance(1)` in the `pendulums` template at a round trip of 200 ms. It returned false after 0.965 m, and 0.4.0 does the same offline.
-Offline, the result is true at `input_delay_ticks` 1, false after 0.996 m at 4, and false after 0.967 m at 12.
+**Found by** an independent fault test: `drive_distance(1)` in the `pendulums` template, at a round trip of 200 ms, returned false after 0.965 m.
 
-The probable cause, from reading only: the last speeds are the remainder divided by 1.6 periods, which the ground's friction cancels, so `detect_obstacle` sees a stall.
-A fix must compensate for friction in `RoverMotion` without pushing harder against real obstacles. None has been tried.
+**Cause.** The last speeds are the remainder divided by 1.6 periods. The ground's friction cancels such a speed in each step, so `detect_obstacle` saw a stall.
 
-Test, expected to fail: `test_delayed_drive_arrives_in_a_side_view_scene`.
+**Fix.** Once a slow drive loses over half of its speed, the next ones add the measured loss, or twice their speed while the rover stands. The addition ends at 0.4 m/s, which is the
+traction of one step, so the rover pushes no harder than in a fast drive. On a top-down floor without an obstacle it stays 0.
+
+**Tests.** `RoverMotionFaults.DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt`, `test_delayed_drive_arrives_in_a_side_view_scene`.

@@ -118,9 +118,7 @@ class SimulationTest(unittest.TestCase):
         outcome = Simulation(EMPTY_SCENE).move_rover(distance=1, tick=50).result()
         self.assertEqual((outcome.status, outcome.code), ("refused", "invalid_argument"))
 
-    @unittest.expectedFailure
     def test_delayed_drive_arrives_in_a_side_view_scene(self):
-        """Known issue: the move ends short of its target, and reports an obstacle."""
         robot = Robot(Simulation({"kind": "pendulums"}, input_delay_ticks=12))
         robot.wait_seconds(2)
         start_x = robot.get_x()

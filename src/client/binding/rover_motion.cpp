@@ -29,8 +29,15 @@ constexpr double kHorizonPeriodCount = 1.6;
 constexpr double kAccelerationMax = 24;
 /// A rover whose client disappears stops driving after this time, unless periods are longer.
 constexpr double kDurationTicks = 60;
-/// The steps of a drive's speed that a rover coasts on the default floor.
-constexpr double kCoastStepCount = 30;
+/// In 1/s, of the default floor and of the one with the highest damping.
+constexpr double kDefaultDamping = 2;
+constexpr double kDampingMax = 30;
+/// A probe turns at this rate for this many steps, and then waits this many for two readings.
+constexpr double kProbeTurnRate = 1;
+constexpr uint8_t kProbeStepCount = 3;
+constexpr uint64_t kProbeTimeoutStepCount = 30;
+/// A ground that takes more than this from the rover's speed in each step exceeds the traction.
+constexpr double kFrictionSpeedMax = kAccelerationMax * kStepS;
 /// Without readings, a repeated brake reveals whether the rover still exists.
 constexpr uint64_t kReadingTimeoutTicks = 30;
 /// A reading is this close to the view that counts its revolutions.
@@ -102,26 +109,76 @@ void RoverMotion::add_view(Tick tick, uint64_t step_count, std::optional<uint32_
       std::remainder(physics::to_radians(*rover_angle) - previous_heading, kRadiansPerTurn);
   view_heading_ = previous_heading + rotation;
   if (target_ && new_step_count > 1) {
-    gap_ = {previous_tick, tick, new_step_count, rotation};
-    estimate_gap(0);
+    gap_ = {previous_tick, tick, new_step_count, rotation, applied_drives_};
+    estimate_gap();
   }
 }
 
-void RoverMotion::estimate_gap(double earlier_rotation) {
-  // The steps before the drive was applied are negative if that preceded the gap.
-  const double start_step_count =
-      static_cast<double>(applied_drive_.applied_tick.value_or(gap_.start_tick).value) -
-      static_cast<double>(gap_.start_tick.value);
-  const double step_count =
-      std::min(static_cast<double>(gap_.step_count),
-               start_step_count + applied_drive_.duration_ticks + kCoastStepCount) -
-      std::max(start_step_count, 0.0);
+double RoverMotion::compute_gap_correction(double damping) const {
+  // Times count from the gap's start.
+  const auto get_start_s = [&](const Drive& drive) {
+    return (static_cast<double>(drive.applied_tick.value_or(gap_.start_tick).value) -
+            static_cast<double>(gap_.start_tick.value)) *
+           kStepS;
+  };
+  const auto predict_rotation = [&](const Drive& drive, double end_s) {
+    const auto integrate = [&](double time_s) {
+      const double elapsed_s = std::max(time_s - get_start_s(drive), 0.0);
+      const double driven_s = std::min(elapsed_s, drive.duration_ticks * kStepS);
+      const double coasted_s = elapsed_s - driven_s;
+      return driven_s + (damping > 0 ? -std::expm1(-damping * coasted_s) / damping : coasted_s);
+    };
+    const double rate_max = kAccelerationMax / kHalfTrackM / std::max(damping, 1.0);
+    return std::clamp(drive.speeds.turn, -rate_max, rate_max) * (integrate(end_s) - integrate(0));
+  };
+  const auto& [earlier, later] = gap_.drives;
+  const double end_s = static_cast<double>(gap_.step_count) * kStepS;
   const double expected_rotation =
-      earlier_rotation + applied_drive_.speeds.turn * kStepS * std::max(step_count, 0.0);
-  const double correction =
-      kRadiansPerTurn * std::round((expected_rotation - gap_.rotation) / kRadiansPerTurn);
+      predict_rotation(earlier, std::clamp(get_start_s(later), 0.0, end_s)) +
+      predict_rotation(later, end_s);
+  return kRadiansPerTurn * std::round((expected_rotation - gap_.rotation) / kRadiansPerTurn);
+}
+
+void RoverMotion::estimate_gap() {
+  const double correction = compute_gap_correction(damping_.value_or(kDefaultDamping));
   gap_.rotation += correction;
   view_heading_ = view_heading_.value_or(0) + correction;
+  if (request_.is_turn && !damping_ && !probe_ &&
+      compute_gap_correction(0) != compute_gap_correction(kDampingMax)) {
+    probe_.emplace();
+  }
+}
+
+std::optional<world::DriveCommand> RoverMotion::update_probe(DampingProbe& probe,
+                                                             const protocol::RoverState* reading) {
+  if (!probe.is_sent) {
+    probe.is_sent = true;
+    return make_drive({.turn = std::copysign(kProbeTurnRate, state_.angular_velocity)});
+  }
+  probe.applied_step_count = probe.applied_step_count.value_or(step_count_);
+  const uint64_t step_count = step_count_ - *probe.applied_step_count;
+  if (step_count < kProbeStepCount) {
+    return std::nullopt;
+  }
+  probe.expired_tick = probe.expired_tick.value_or(tick_);
+  if (reading != nullptr && reading->tick >= *probe.expired_tick) {
+    probe.first_state = probe.first_state.value_or(state_);
+    // Damping takes the same speed for each radian, however many steps that needed.
+    if (const double rotation = state_.angle - probe.first_state->angle;
+        std::abs(rotation) > kDegree / 100) {
+      damping_ =
+          std::clamp((probe.first_state->angular_velocity - state_.angular_velocity) / rotation,
+                     0.0, kDampingMax);
+    }
+  }
+  if (damping_ || step_count > kProbeTimeoutStepCount) {
+    damping_ = damping_.value_or(kDefaultDamping);
+    probe_.reset();
+    estimate_gap();
+    coasted_amount_ = std::max(
+        coasted_amount_, std::abs(view_heading_.value_or(0) - target_.value_or(Pose{}).angle));
+  }
+  return std::nullopt;
 }
 
 std::optional<world::DriveCommand> RoverMotion::update_motion(const protocol::RoverState* reading) {
@@ -143,6 +200,9 @@ std::optional<world::DriveCommand> RoverMotion::update_motion(const protocol::Ro
                       step_count_ != drive_->sent_step_count;
   if (end_status_ || drive_->is_in_flight || !is_due) {
     return std::nullopt;
+  }
+  if (probe_) {
+    return update_probe(*probe_, reading);
   }
   if (!shows_drive && (drive_->applied_tick || !target_ || reading == nullptr)) {
     const Tick last_tick = drive_->applied_tick.value_or(drive_->sent_tick);
@@ -176,11 +236,10 @@ void RoverMotion::on_drive_applied(Tick tick) {
   if (drive_) {
     drive_->is_in_flight = false;
     drive_->applied_tick = tick;
-    const Drive previous_drive = std::exchange(applied_drive_, *drive_);
+    applied_drives_ = {applied_drives_[1], *drive_};
     if (gap_.start_tick < tick && tick <= gap_.end_tick) {
-      const auto step_count = static_cast<double>(tick.value - gap_.start_tick.value);
-      estimate_gap(previous_drive.speeds.turn * kStepS *
-                   std::min(step_count, previous_drive.duration_ticks + kCoastStepCount));
+      gap_.drives = applied_drives_;
+      estimate_gap();
     }
     const uint64_t delay_ticks =
         std::clamp<uint64_t>(tick.value - drive_->sent_tick.value, 1, kDelayTicksMax);
@@ -195,6 +254,9 @@ void RoverMotion::on_drive_applied(Tick tick) {
 void RoverMotion::on_drive_refused() {
   if (drive_) {
     drive_->is_in_flight = false;
+  }
+  if (probe_) {
+    probe_->is_sent = false;
   }
 }
 
@@ -260,6 +322,7 @@ void RoverMotion::detect_obstacle(const Drive& drive) {
     const bool is_stalled =
         speed != 0 && velocity / std::clamp(speed, -2 * kFloorSpeedMin, 2 * kFloorSpeedMin) < 0.1;
     stalled_step_count_ = is_stalled ? stalled_step_count_ + step_count : 0;
+    estimate_friction(drive);
   }
   const double speed_limit = kFloorSpeedMin / (request_.is_turn ? kHalfTrackM : 1);
   const double timeout_s =
@@ -269,6 +332,20 @@ void RoverMotion::detect_obstacle(const Drive& drive) {
   is_blocked_ = is_blocked_ ||
                 stalled_step_count_ > std::max(kStalledStepCountMax, 4 * period_ticks) ||
                 static_cast<double>(driven_step_count_) * kStepS > timeout_s;
+}
+
+void RoverMotion::estimate_friction(const Drive& drive) {
+  const double speed = std::abs(drive.speeds.forward);
+  const double velocity = drive.speeds.forward < 0 ? -state_.velocity_x : state_.velocity_x;
+  // A rover that is still reversing shows nothing, and a faster one that is held has an obstacle.
+  if (speed == 0 || velocity < -0.1 * speed ||
+      (drive.friction_speed == 0 && (speed > kFrictionSpeedMax || velocity > speed / 2))) {
+    return;
+  }
+  // At rest, the loss is only known to be at least the commanded speed.
+  const double factor = velocity < 0.1 * speed ? 2 : 1;
+  friction_speed_ =
+      std::clamp(factor * (speed + drive.friction_speed - velocity), 0.0, kFrictionSpeedMax);
 }
 
 bool RoverMotion::is_at_rest() const {
@@ -354,12 +431,18 @@ world::DriveCommand RoverMotion::make_drive(const Speeds& speeds) {
       std::min<double>(std::max(std::min(remaining_ticks, kDurationTicks),
                                 2 * static_cast<double>(get_period_ticks())),
                        world::kHoldTicksMax);
-  drive_ = {.sent_tick = tick_,
-            .sent_step_count = step_count_,
-            .speeds = speeds,
-            .duration_ticks = static_cast<uint8_t>(std::ceil(duration_ticks))};
-  return {.left_speed = physics::to_fixed(speeds.forward - speeds.turn * kHalfTrackM),
-          .right_speed = physics::to_fixed(speeds.forward + speeds.turn * kHalfTrackM),
+  // Only a slow drive is compensated, so that no wheel exceeds its limit.
+  const double friction_speed =
+      speeds.forward != 0 && std::abs(speeds.forward) <= kFloorSpeedMin ? friction_speed_ : 0;
+  const double forward = speeds.forward + std::copysign(friction_speed, speeds.forward);
+  drive_ = {
+      .sent_tick = tick_,
+      .sent_step_count = step_count_,
+      .speeds = speeds,
+      .duration_ticks = probe_ ? kProbeStepCount : static_cast<uint8_t>(std::ceil(duration_ticks)),
+      .friction_speed = friction_speed};
+  return {.left_speed = physics::to_fixed(forward - speeds.turn * kHalfTrackM),
+          .right_speed = physics::to_fixed(forward + speeds.turn * kHalfTrackM),
           .duration_ticks = drive_->duration_ticks};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 
@@ -55,6 +56,8 @@ class RoverMotion {
     uint8_t duration_ticks = 0;
     std::optional<Tick> applied_tick;
     bool is_in_flight = true;
+    /// What the command adds to the magnitude of `speeds.forward`.
+    double friction_speed = 0;
   };
 
   /// The rover's state in the frame of its target pose. Angles include whole revolutions.
@@ -79,11 +82,28 @@ class RoverMotion {
     Tick end_tick;
     uint64_t step_count = 0;
     double rotation = 0;
+    /// The last two that were applied before its end, the earlier one first.
+    std::array<Drive, 2> drives;
   };
 
-  /// Adds the whole revolutions to `gap_` and `view_heading_` that bring the gap's rotation closest
-  /// to the one that `applied_drive_` causes, after `earlier_rotation` under an earlier drive.
-  void estimate_gap(double earlier_rotation);
+  /// A short turn, after which the rover coasts and so shows the floor's damping.
+  struct DampingProbe {
+    bool is_sent = false;
+    /// The view's step count once the turn was known to be applied, and its tick once it expired.
+    std::optional<uint64_t> applied_step_count;
+    std::optional<Tick> expired_tick;
+    std::optional<State> first_state;
+  };
+
+  /// Returns the rotation, in whole revolutions, that `gap_` lacks if the floor has `damping`.
+  [[nodiscard]] double compute_gap_correction(double damping) const;
+  /// Corrects `gap_` and `view_heading_`, and starts a probe if that depends on an unknown damping.
+  void estimate_gap();
+  /// Returns the probe's command if that is due. Ends the probe once `reading` shows the damping.
+  std::optional<world::DriveCommand> update_probe(DampingProbe& probe,
+                                                  const protocol::RoverState* reading);
+  /// Updates `friction_speed_` from the velocity under `drive`.
+  void estimate_friction(const Drive& drive);
   /// Sets `target_` once the rover neither spins nor skids.
   void choose_target(const protocol::RoverState& reading);
   /// Updates `state_`, and detects a relocated rover.
@@ -102,8 +122,14 @@ class RoverMotion {
 
   MotionRequest request_;
   std::optional<Drive> drive_;
-  Drive applied_drive_;
+  /// The last two, the earlier one first.
+  std::array<Drive, 2> applied_drives_;
   Gap gap_;
+  /// The floor's angular damping in 1/s, once a probe has ended.
+  std::optional<double> damping_;
+  std::optional<DampingProbe> probe_;
+  /// In m/s: how much slower than its wheels the rover moves, because it drags on the ground.
+  double friction_speed_ = 0;
   /// From the view at which the last applied command was sent to that command's tick; or 0.
   uint64_t measured_delay_ticks_ = 0;
   /// The delay that the next command is expected to have.

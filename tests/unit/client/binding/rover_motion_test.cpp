@@ -1,7 +1,6 @@
 #include "client/binding/rover_motion.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <deque>
@@ -109,7 +108,7 @@ class MotionTest {
       run_tick(commands);
     }
     if (motion.get_end_status() == "ok" && starts_at_rest) {
-      check_pose(request, start, start_heading, network.skips_frames);
+      check_pose(request, start, start_heading, network.skips_frames && !request.is_turn);
     }
     return motion.get_end_status().value_or("endless");
   }
@@ -190,27 +189,42 @@ TEST(RoverMotionFaults, ArrivesThroughAnOutage) {
   }
 }
 
-TEST(RoverMotionFaults, SnapshotAddsNoRevolutionOnTheDefaultFloor) {
-  for (const int degrees : {200, 900}) {
-    for (const int outage_start : {5, 10, 15, 25, 50}) {
-      for (const int outage_ticks : {20, 60, 150, 900}) {
-        const Network network{4, 0, outage_start, outage_ticks, true};
-        SCOPED_TRACE(describe_motion(make_turn(degrees, 360), 2, network));
-        MotionTest test;
-        EXPECT_EQ(test.run_motion(make_turn(degrees, 360), network), "ok");
-        EXPECT_NEAR(test.get_degrees(), degrees, 0.2);
+TEST(RoverMotionFaults, SnapshotAddsNoRevolutionOnAnyFloor) {
+  for (const double damping : {0.0, 0.05, 0.3, 0.7, 2.0, 10.0, 30.0}) {
+    for (const int degrees : {200, 900, -900}) {
+      for (const int outage_start : {5, 10, 15, 25, 50}) {
+        for (const int outage_ticks : {20, 60, 150, 900}) {
+          for (const int delay_ticks : {1, 4, 20}) {
+            const Network network{delay_ticks, 0, outage_start, outage_ticks, true};
+            SCOPED_TRACE(describe_motion(make_turn(degrees, 360), damping, network));
+            MotionTest test(damping);
+            EXPECT_EQ(test.run_motion(make_turn(degrees, 360), network), "ok");
+            EXPECT_NEAR(test.get_degrees(), degrees, 0.2);
+          }
+        }
       }
     }
   }
 }
 
-/// A known issue: a snapshot has the rover's angle, but not the revolutions of the skipped frames.
-TEST(RoverMotionFaults, SnapshotAddsNoRevolutionWithoutDamping) {
-  MotionTest test(0);
-  const Network network{
-      .delay_ticks = 4, .outage_start = 25, .outage_ticks = 150, .skips_frames = true};
-  ASSERT_EQ(test.run_motion(make_turn(900, 360), network), "ok");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(test.get_degrees(), 900, 0.2), "get_degrees");
+TEST(RoverMotionFaults, DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt) {
+  for (const double friction : {0.1, 0.6, 1.0}) {
+    for (const int delay_ticks : {1, 4, 12, 30, 90}) {
+      for (const double distance : {0.05, 1.0, -3.0, 6.0}) {
+        SCOPED_TRACE(
+            fmt::format("friction={} delay_ticks={} distance={}", friction, delay_ticks, distance));
+        MotionTest test(0, fmt::format(R"("gravity": [0, -9.8], "bodies": [
+            {{"type": "static", "size": [40, 1], "position": [0, -0.81], "friction": {}}},
+            {{"type": "static", "size": [1, 4], "position": [6.85, 2]}}])",
+                                       friction));
+        for (int index = 0; index < 120; ++index) {
+          test.run_tick({});
+        }
+        EXPECT_EQ(test.run_motion(make_drive(distance), {.delay_ticks = delay_ticks}),
+                  distance == 6 ? "blocked" : "ok");
+      }
+    }
+  }
 }
 
 TEST(RoverMotionFaults, SlideAlongAWallIsBlocked) {
