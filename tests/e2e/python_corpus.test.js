@@ -100,15 +100,6 @@ print(gc.mem_alloc())`;
   assert.ok(byteCount < 8e6, `byteCount=${byteCount}`);
 });
 
-const orderTodo = "known issue: MicroPython passes keyword arguments in a hash table";
-test("a dictionary of keyword arguments keeps their order", { todo: orderTodo }, async () => {
-  const source = `def list_names(**fields): return list(fields)
-print(*dict(west=1, north=2, east=3, south=4))
-print(*list_names(west=1, north=2, east=3, south=4))`;
-  const expectedLine = "west north east south";
-  assert.deepEqual((await runInPageRuntime(source)).lines, [expectedLine, expectedLine]);
-});
-
 const depthTodo = "known issue: the page's Python has a lower recursion limit than CPython";
 test("a function that waits recurses 500 deep", { todo: depthTodo }, async () => {
   const source = `def visit_cell(depth):

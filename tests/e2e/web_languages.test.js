@@ -181,10 +181,13 @@ test("a function of blocks may wait, and its stored blocks open on another devic
   assert.equal((await api.listPrograms(links.id))[0].version, 1);
 });
 
-const deadlineTodo = "known issue: the arena of a program lacks this method of the SDK";
-test("JavaScript can wait for the input deadline", { todo: deadlineTodo }, async (t) => {
+test("JavaScript can wait for the input deadline", async (t) => {
   const page = await openEditor(t, "JavaScript");
-  assert.match(await runProgram(page, "await arena.waitForInputDeadline();"), /^Finished/);
+  const source = `const { tick } = arena.tickInfo;
+while (arena.tickInfo.tick < tick + 3) await arena.waitForInputDeadline();
+arena.close();
+await arena.waitForInputDeadline().catch(({ code }) => console.log(code));`;
+  assert.equal(await runProgram(page, source), "unavailable\nFinished.");
 });
 
 for (const [language, source] of [

@@ -94,6 +94,9 @@ export class ProgramArena extends WorldView {
     }
     for (const method of FORWARDED_METHODS) {
       const forward = (...values: unknown[]) => {
+        if (this.isClosed && method === "waitForInputDeadline") {
+          return Promise.reject(new TickarenaError(CLOSURE.code, CLOSURE.message));
+        }
         if (this.isClosed && !NON_COMMAND_METHODS.includes(method)) {
           return Promise.resolve({ status: "refused", ...CLOSURE });
         }

@@ -28,6 +28,7 @@ export const FORWARDED_METHODS = [
   "enableSensors",
   "disableSensors",
   "resync",
+  "waitForInputDeadline",
 ] as const satisfies (keyof Arena)[];
 export type ForwardedMethod = (typeof FORWARDED_METHODS)[number];
 

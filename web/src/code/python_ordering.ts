@@ -6,7 +6,9 @@ import { listChildren, type PythonSource } from "./python_syntax";
 export const ORDERING_IMPORTS = `from _ordering import sorted, OrderedDict as _OrderedDict, drop_order as _drop_order
 from _ordering import get_sort_method as _get_sort_method, make_dict as _make_dict
 from _ordering import get_search_method as _get_search_method, make_searchable as _make_searchable
-from _ordering import get_type as _get_type, make_dict_from_keys as _make_dict_from_keys`;
+from _ordering import get_type as _get_type, make_dict_from_keys as _make_dict_from_keys
+from _ordering import call_dict as _call_dict, order_keywords as _order_keywords
+from _ordering import record_keyword as _record_keyword`;
 
 /** A chain of comparisons is a BinaryExpression too, which must stay whole. */
 const OPERAND_PATTERN =
@@ -21,7 +23,9 @@ function ignoresOrder(source: PythonSource, node: SyntaxNode): boolean {
     parent?.name === "ScopeStatement" ||
     (isObject && (nextSibling?.name === "Subscript" || source.getName(parent) === "get")) ||
     (parent?.name === "BinaryExpression" && /^(in|%)$/.test(source.getText(prevSibling))) ||
-    (parent?.name === "ArgList" && /^(len|print)$/.test(source.getText(parent.prevSibling)))
+    (parent?.name === "ArgList" &&
+      prevSibling?.name !== "*" &&
+      /^(len|print)$/.test(source.getText(parent.prevSibling)))
   );
 }
 
@@ -88,8 +92,46 @@ function hideOrder(source: PythonSource): void {
   }
 }
 
+/** Returns the value of each keyword argument of `call`, and of each `**` mapping, which has no name. */
+function listKeywords(
+  source: PythonSource,
+  call: SyntaxNode,
+): { name?: SyntaxNode; value: SyntaxNode }[] {
+  const children = listChildren(call.getChild("ArgList"));
+  return children.flatMap((value, index) => {
+    const operator = source.getText(children[index - 1]);
+    const name = operator === "=" ? children[index - 2] : undefined;
+    return name || operator === "**" ? [{ name, value }] : [];
+  });
+}
+
+/** Lets order_keywords() know the order in which each call lists its keyword arguments. */
+function recordKeywords(source: PythonSource): void {
+  for (const call of source.nodes.filter(({ name }) => name === "CallExpression")) {
+    const site = call.getChild("ArgList")?.from;
+    listKeywords(source, call).forEach(({ name, value }, index) => {
+      const text = name ? `"${source.getText(name)}"` : "None";
+      source.surroundNode(value, `_record_keyword(${site}, ${index}, ${text}, `, ")");
+    });
+  }
+}
+
 export function keepOrder(source: PythonSource): void {
+  const keywordParameters = source.nodes.filter(
+    ({ parent, prevSibling }) =>
+      prevSibling?.name === "**" &&
+      parent?.name === "ParamList" &&
+      parent.parent?.name === "FunctionDefinition",
+  );
+  const isKeywordDict = (node: SyntaxNode) =>
+    node.name === "CallExpression" &&
+    source.getText(node.firstChild) === "dict" &&
+    listKeywords(source, node).length > 0;
+  if (keywordParameters.length > 0 || source.nodes.some(isKeywordDict)) {
+    recordKeywords(source);
+  }
   if (
+    keywordParameters.length > 0 ||
     source.nodes.some(
       (node) => node.name.startsWith("Dictionary") || source.getName(node) === "dict",
     )
@@ -105,6 +147,20 @@ export function keepOrder(source: PythonSource): void {
       orderedNames.add(source.getText(node));
     }
   }
+  for (const parameter of keywordParameters) {
+    const name = source.getText(parameter);
+    const body = parameter.parent?.parent?.getChild("Body") ?? parameter;
+    const statement = listChildren(body).at(1);
+    const isOrderedUse = (node: SyntaxNode) =>
+      node.name === "VariableName" &&
+      body.from <= node.from &&
+      node.to <= body.to &&
+      source.getText(node) === name &&
+      !ignoresOrder(source, node);
+    if (statement && source.nodes.some(isOrderedUse)) {
+      source.insertBeforeStatement(statement, `${name} = _order_keywords(${name})`);
+    }
+  }
   const needsOrder = (node: SyntaxNode) => {
     const [target, , value, ...others] = listChildren(node.parent);
     const isAssigned = node.parent?.name === "AssignStatement" && value?.from === node.from;
@@ -117,7 +173,7 @@ export function keepOrder(source: PythonSource): void {
     if (/^Dictionary(Comprehension)?Expression$/.test(node.name) && needsOrder(node)) {
       convertDictionary(source, node);
     } else if (isCallee && source.getText(node) === "dict" && needsOrder(parent)) {
-      source.replaceText(node, "_OrderedDict");
+      source.replaceText(node, isKeywordDict(parent) ? "_call_dict" : "_OrderedDict");
     } else if (isCallee && node.name === "MemberExpression" && source.getName(node) === "sort") {
       replaceMethod(source, node, "_get_sort_method(", ")");
     } else if (isCallee && source.getText(node) === "dict.fromkeys" && needsOrder(parent)) {

@@ -9,6 +9,11 @@ if False:  # MicroPython ignores annotations, and has no module `typing`.
 # Of the nested containers whose order a comparison ignores. They may form a cycle.
 _DEPTH_MAX = 6
 
+# For each call site, the names of each of its keyword arguments and `**` mappings.
+_site_names: "dict[int, dict[int, list]]" = {}
+# Of the call that has evaluated a keyword argument last, which is the next to begin.
+_current_site = 0
+
 
 def make_dict(entries: "list[tuple]") -> OrderedDict:
     """`{}` and a trailing comma give an empty entry."""
@@ -17,6 +22,28 @@ def make_dict(entries: "list[tuple]") -> OrderedDict:
 
 def make_dict_from_keys(keys: "Iterable", value: object = None) -> OrderedDict:
     return OrderedDict([(key, value) for key in keys])
+
+
+def record_keyword(site: int, index: int, name: "str | None", value: "Iterable") -> object:
+    """Returns `value`, a call's keyword argument at `index`. `name` is None for `**value`."""
+    global _current_site
+    _current_site = site
+    _site_names.setdefault(site, {})[index] = [name] if name else list(value)
+    return value
+
+
+def order_keywords(keywords: dict) -> OrderedDict:
+    """MicroPython passes `keywords` in a hash table."""
+    groups = builtins.sorted(_site_names.get(_current_site, {}).items())
+    names = [name for _, group in groups for name in group if name in keywords]
+    return OrderedDict([(name, keywords[name]) for name in names + list(keywords)])
+
+
+def call_dict(*values: "Iterable", **keywords: object) -> OrderedDict:
+    ordered_keywords = order_keywords(keywords)
+    result = OrderedDict(*values)
+    result.update(ordered_keywords)
+    return result
 
 
 def has_dict(value: object, depth: int = _DEPTH_MAX) -> bool:
