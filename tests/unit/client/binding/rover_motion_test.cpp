@@ -1,6 +1,7 @@
 #include "client/binding/rover_motion.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <deque>
@@ -205,6 +206,20 @@ TEST(RoverMotionFaults, SnapshotAddsNoRevolutionOnAnyFloor) {
       }
     }
   }
+}
+
+/// A known issue: a snapshot has the rover's angle, but not the revolutions that a push has added.
+TEST(RoverMotionFaults, SnapshotAddsNoRevolutionAfterAPush) {
+  MotionTest test;
+  test.starts_at_rest = false;
+  test.get_disturbance = [](int tick_index) {
+    const world::ForceCommand force{.torque = physics::to_force(15), .duration_ticks = 60};
+    return std::vector<world::Command>(tick_index == 100 ? 1 : 0, force);
+  };
+  const Network network{
+      .delay_ticks = 4, .outage_start = 25, .outage_ticks = 300, .skips_frames = true};
+  ASSERT_EQ(test.run_motion(make_turn(900, 360), network), "ok");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(test.get_degrees(), 900, 0.2), "get_degrees");
 }
 
 TEST(RoverMotionFaults, DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt) {
