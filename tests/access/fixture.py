@@ -18,14 +18,16 @@ from harness.cluster import CLIENT_PORT, Cluster
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TICKARENA", REPOSITORY / "build/release/bin/tickarena"))
 TIMEOUT_S = 60
+# After a change of leader and a failed link, an unused arena ticks for up to 65 s.
+HIBERNATION_TIMEOUT_S = 65 + TIMEOUT_S
 CONNECTION_ERROR, EPOCH_OPENED, ACKNOWLEDGEMENT, REFUSAL, EPOCH_ENDED = 3, 0x12, 0x13, 0x14, 0x15
 
 
-async def wait_until(predicate):
-    deadline = time.monotonic() + TIMEOUT_S
+async def wait_until(predicate, timeout_s=TIMEOUT_S):
+    deadline = time.monotonic() + timeout_s
     while not await predicate():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"{predicate.__name__} did not hold within {TIMEOUT_S} s")
+            raise TimeoutError(f"{predicate.__name__} did not hold within {timeout_s} s")
         await asyncio.sleep(0.05)
 
 

@@ -11,7 +11,7 @@ import unittest.mock
 from pathlib import Path
 
 from backup_fixture import BackupClusterTest, read_files
-from fixture import BINARY, wait_until
+from fixture import BINARY, HIBERNATION_TIMEOUT_S, wait_until
 from harness.cluster import Cluster
 from store_server import PROXY_REPLIES, StoreServer
 
@@ -64,7 +64,7 @@ class ObjectStoreTest(BackupClusterTest):
             return not list_blob_names(cluster or self.cluster)
 
         # The disks also have no blob before an arena's first one is written.
-        await wait_until(has_objects)
+        await wait_until(has_objects, HIBERNATION_TIMEOUT_S)
         await wait_until(are_disks_empty)
 
     async def wait_for_problem(self, text):
@@ -172,7 +172,8 @@ class ObjectStoreTest(BackupClusterTest):
         await self.wait_for_eviction(arena_id)
         own_keys = self.store.list_keys()
         # The other cluster has the same cluster id, arena id and content.
-        self.assertEqual((await other.run_admin_command("restore", self.backup_directory))[0], 0)
+        exit_code, output = await other.run_admin_command("restore", self.backup_directory)
+        self.assertEqual(exit_code, 0, output)
         await self.wait_for_eviction(arena_id, cluster=other, ignored_keys=own_keys)
         await self.delete_arena(arena_id)
 

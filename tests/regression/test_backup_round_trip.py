@@ -12,7 +12,7 @@ from typing import Any
 import xxhash
 from client.http_api import send_request
 from client.wire import Reader
-from fixture import TIMEOUT_S, wait_until
+from fixture import HIBERNATION_TIMEOUT_S, TIMEOUT_S, wait_until
 from harness.cluster import CLIENT_PORT
 from record_fixture import RecordTest, call_zstd, encode_field, read_frame
 
@@ -69,7 +69,7 @@ class RoundTripTest(RecordTest):
             arenas = (await self.call(self.admin, "GET", "/v1/arenas"))["arenas"]
             return all(arena["state"] in ("hibernated", "imported") for arena in arenas)
 
-        await wait_until(are_stopped)
+        await wait_until(are_stopped, HIBERNATION_TIMEOUT_S)
         await self.check_command("backup", self.backup_directory)
         await self.replace_cluster()
         await self.prepare_new_cluster()

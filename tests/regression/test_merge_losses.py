@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from backup_fixture import BackupClusterTest
-from fixture import wait_until
+from fixture import HIBERNATION_TIMEOUT_S, wait_until
 
 
 @dataclass
@@ -42,7 +42,7 @@ class MergeLossTest(BackupClusterTest):
             arenas = (await self.call(self.admin, "GET", "/v1/arenas"))["arenas"]
             return all(arena["state"] == "hibernated" for arena in arenas)
 
-        await wait_until(are_hibernated)
+        await wait_until(are_hibernated, HIBERNATION_TIMEOUT_S)
 
     async def test_only_arenas_that_lost_a_change_fail(self) -> None:
         def send(method: str, suffix: str, body: Any = None) -> Callable[[Classroom], Awaitable]:

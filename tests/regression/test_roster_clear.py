@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from access_fixture import AccessTest
-from fixture import wait_until
+from fixture import HIBERNATION_TIMEOUT_S, wait_until
 
 # 8 s, less the interval at which a sequencer checks its links.
 ROUTER_RETURN_TIMEOUT_MIN_S = 7.5
@@ -95,7 +95,7 @@ class RouterReturnTest(RosterTest):
         async def is_hibernated():
             return (await self.call(self.admin, "GET", arena))["state"] == "hibernated"
 
-        await wait_until(is_hibernated)
+        await wait_until(is_hibernated, HIBERNATION_TIMEOUT_S)
         leader_id = (await self.call(self.admin, "GET", arena))["leader_node_id"]
         for restarted_ids in [leader_id], self.cluster.sequencers:
             started_at = time.monotonic()

@@ -12,3 +12,4 @@ Tests and documents.
 - [The restore check expected a revocation that followed the backup](bug-restore-test-expects-later-revocation.md)
 - [The simulation's timeout ended runs that made progress](bug-simulation-timeout.md)
 - [Two test clusters could draw the same subnet](bug-test-clusters-share-subnet.md)
+- [Tests timed out before a late hibernation](bug-tests-time-out-before-late-hibernation.md)
