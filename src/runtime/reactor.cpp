@@ -162,7 +162,11 @@ void Reactor::collect_events(bool may_wait) {
   std::unique_lock lock(mutex_);
   const bool waits = needs_wake_up_ = may_wait && posted_tasks_.empty();
   lock.unlock();
-  const int count = epoll_wait(epoll_.get(), events_.data(), kEventCountMax, waits ? -1 : 0);
+  int count = epoll_wait(epoll_.get(), events_.data(), kEventCountMax, waits ? -1 : 0);
+  if (count < 0) {
+    // SIGSTOP interrupts the wait. An overdue tick must not close before its commands are read.
+    count = epoll_wait(epoll_.get(), events_.data(), kEventCountMax, 0);
+  }
   pending_events_ = std::span(events_).first(std::max(count, 0));
   lock.lock();
   needs_wake_up_ = false;

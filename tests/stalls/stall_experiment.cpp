@@ -86,8 +86,6 @@ void StallExperiment::stall_node(const SimulatedNode& node, StallKind kind, Dura
   }
   const auto set_stalled = kind == StallKind::kProcess ? &SimulatedMachine::set_paused
                                                        : &SimulatedMachine::set_disk_hung;
-  // The thread stops between its last read and its pollers.
-  machine.request_poll();
   (machine.*set_stalled)(true);
   harness_.simulation.schedule(duration,
                                [&machine, set_stalled] { (machine.*set_stalled)(false); });

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <map>
-#include <utility>
 #include <vector>
 
 #include "base/assert.hpp"
@@ -21,9 +20,6 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kBlobMaintenanceInterval = 250ms;
-/// A tick that is later than this first lets the event loop read its sockets once more. The thread
-/// may have stalled after its last read, and the commands that wait there would miss the tick.
-constexpr Duration kUnreadTickDelayMax = 2ms;
 constexpr size_t kSubjectBytesMax = 128;
 
 /// Returns the arena that `message`, which is not a batch of hash reports, is about.
@@ -96,12 +92,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
   Instant poll() override {
     const Instant now = node_.environment.get_time();
-    if (now - kUnreadTickDelayMax > node_.next_tick_deadline &&
-        !std::exchange(has_deferred_ticks_, true)) {
-      return now;
-    }
     if (now >= node_.next_tick_deadline) {
-      has_deferred_ticks_ = false;
       node_.next_tick_deadline = kNever;
       visit_leaders([&](PartitionLeader& leader) {
         node_.next_tick_deadline = std::min(node_.next_tick_deadline, leader.poll(now));
@@ -398,7 +389,6 @@ class Sequencer::Implementation final : private StateMachineProvider,
   LogSupervisor log_supervisor_{node_.environment, cluster_, node_.log_host};
   std::map<PartitionId, Partition> partitions_;
   Instant next_maintenance_time_{};
-  bool has_deferred_ticks_ = false;
   /// Members, so that their memory is reused.
   pb::SessionRequestBatch session_requests_;
   pb::SimulatorMessage simulator_message_;

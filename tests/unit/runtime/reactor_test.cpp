@@ -1,9 +1,11 @@
 #include "runtime/reactor.hpp"
 
 #include <gtest/gtest.h>
+#include <pthread.h>
 #include <sys/eventfd.h>
 
 #include <atomic>
+#include <csignal>
 #include <thread>
 
 namespace tickarena {
@@ -29,6 +31,27 @@ TEST_F(ReactorTest, SkipsTheEventsOfSocketsThatAHandlerDestroyed) {
   EXPECT_TRUE(reactor.dispatch_batch(/*may_wait=*/false));
   EXPECT_FALSE(reactor.dispatch_batch(/*may_wait=*/false));
   EXPECT_EQ(call_count, 1);
+}
+
+TEST_F(ReactorTest, InterruptedWaitDispatchesTheInputThatArrivedMeanwhile) {
+  static std::atomic<int> descriptor;
+  descriptor = eventfd(0, 0);
+  int call_count = 0;
+  Reactor::Socket socket(reactor, descriptor, [&](Reactor::Events) { ++call_count; });
+  socket.select_events({.input = true});
+  // As between SIGSTOP and SIGCONT, the input arrives after the wait has failed with EINTR.
+  struct sigaction action{};
+  struct sigaction previous_action{};
+  action.sa_handler = [](int /*signal*/) { eventfd_write(descriptor, 1); };
+  ASSERT_EQ(sigaction(SIGUSR1, &action, &previous_action), 0);
+  std::jthread sender([thread = pthread_self()] {
+    std::this_thread::sleep_for(50ms);
+    pthread_kill(thread, SIGUSR1);
+  });
+  reactor.dispatch_batch(/*may_wait=*/true);
+  sender.join();
+  EXPECT_EQ(call_count, 1);
+  sigaction(SIGUSR1, &previous_action, nullptr);
 }
 
 TEST_F(ReactorTest, LosesNoWakeUpFromAnotherThread) {

@@ -31,22 +31,6 @@ TEST_F(Sessions, AcknowledgedCommandsAreLoggedOnceAtTheirTickAndIndex) {
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
 }
 
-TEST_F(Sessions, LateTickIncludesTheCommandsThatArrivedDuringTheStall) {
-  start_cluster();
-  const auto& handle = open_session({});
-  submit_commands(handle, 1, 2);
-  SimulatedMachine& leader = get_machine(handle.leader_id);
-  // The leader stops after its last read and before its pollers.
-  leader.request_poll();
-  leader.set_paused(true);
-  get_gateway().submit_command(handle, 3);
-  simulation.run_for(3 * kTickPeriod);
-  leader.set_paused(false);
-  wait_until([&] { return handle.outcomes.contains(3); });
-  // Only the late tick's deadline is this long before its commit.
-  EXPECT_GE(handle.outcomes.at(3).commit_latency_us() * 1us, 2 * kTickPeriod);
-}
-
 TEST_F(Sessions, ReopeningDoesNotWaitForATick) {
   start_cluster();
   submit_commands(open_session({}), 1, 2);
