@@ -31,6 +31,7 @@ release 0.2.0 that failed its checks and was not merged.
 
 - [log-wal](log-wal.md): one write-ahead log for all partitions of a node.
 - [log-failover](log-failover.md): fast failover without false elections.
+- [commit-under-stalls](commit-under-stalls.md): what a stall costs a command, why elections help, resumed epochs (rejected), and five members against three.
 - [log-recovery](log-recovery.md): recovery from an old, empty or damaged disk.
 - [full-member-set](full-member-set.md): why stopped voters are no longer demoted.
 - [restart-markers](restart-markers.md): rejoining after a process restart, incarnations, and declared loss.
