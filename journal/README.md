@@ -91,6 +91,7 @@ release 0.2.0 that failed its checks and was not merged.
 
 - [router-design](router-design.md): write queues, gaps and the second tier.
 - [router-data-path](router-data-path.md): what a write, a command and a frame cost a router, and what reduced it.
+- [router-wake-ups](router-wake-ups.md): a router's system calls, and rejected ways to save its hand-offs.
 - [spectator-pacing](spectator-pacing.md): writing to spectators after a frame, and a router's profile beside its roofline.
 - [fan-out](fan-out.md): batching and pacing under load.
 - [shared-connection](shared-connection.md): commands on the router's connection, and pacing by the latency target.

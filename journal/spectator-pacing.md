@@ -67,7 +67,7 @@ So the students beside 20,000 spectators lost 2 ms. With 1,000 spectators (`hot_
 
 Each of 12 loops wrote 25 students, and then 333 spectators for 3 to 4 ms. I suspected commands that arrive meanwhile, but the burst ends 8 ms before the
 deadline, and sockets are read after every 20 of its writes. The stages showed something else: a tick's age p99 grew by 2.5 ms between verified and written, although
-a loop writes its students first. The kernel had queued woken threads behind a loop in its burst, with half of the 32 cores idle. That a yield cures it confirms this.
+a loop writes its students first. The kernel had queued woken threads behind a loop in its burst, although most of the 32 cores were idle on average. That a yield cures it supports this; I did not trace the scheduler.
 
 `hot_arena --tls`, cut to 13 s with 6 s of warm-up, in three rounds. Times are p99 in ms.
 
@@ -80,7 +80,9 @@ a loop writes its students first. The kernel had queued woken threads behind a l
 | CUBIC instead of the hosts' BBR, which paces with timers | 56 (CPUs stolen), 24.4, 24.2 | 91-92 | 5.9-6.4 | 9.0-9.2 | 3.5 |
 
 I chose the delay. A yield gains as much on idle cores, but gives a whole time slice to any busy neighbor, every 0.2 ms, just when the loop has a backlog.
-The delay costs a loop one more wake-up per frame, so it applies only from 200 spectators of one audience on a loop.
+The delay costs a loop one more wake-up per frame, so it applies only from 200 spectators of one audience on a loop. As committed (f8bfc4ab),
+three more runs gave students 21.2, 21.5 and 21.3 ms. `class_period` had 22.1 ms twice with the delay and the prototype of [router-wake-ups](router-wake-ups.md),
+against 23.0 and 23.9 with neither; its runs with the delay alone lost CPUs to the host.
 
 What remains above the floor of 17.5 ms is mostly not the router's. A tick's mean age is 1.0 ms when committed, 1.7 when received, 3.7 when published, 4.0 when verified
 and 4.2 when written.
