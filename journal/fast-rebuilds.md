@@ -62,3 +62,8 @@ ticks that two replicas ran alone while the third was down.
 
 With 41 arenas that had run for 30 s, a restarted simulator's rebuilds took 2.5 and 2.5 s of all simulators' background threads before, and 0.5 and 0.3 s after
 (alternating runs). The former grows with the time since the stored checkpoint, to 180 s. The machine was too busy to compare latencies.
+
+The same half-size run with this change had no replica that kept catching up, but ran on slower and noisier hosts, so the two do not compare. It showed one thing that the first had not:
+from 0.5 to 1.2 s after the kill, the third of the arenas that had lost a replica had a median of about 100 ms. Their neighboring simulator, which made most of the checkpoints
+and got 75 replicas, published 16% of its ticks over 60 ms late in those 17 s, against 1% before. I did not isolate the cause. Each sequencer spaces its own repairs, so all of a
+simulator's rounds begin within half a second; spacing them further is the untried remedy.
