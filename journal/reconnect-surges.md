@@ -98,6 +98,32 @@ two thirds of them in the generator. In isolation, a server's side takes 0.30 to
 decodes and verifies the certificate. The higher figures are with four threads. So on one machine the clients' share of the CPUs probably bounds the recovery.
 Three more runs took 1.5, 1.6 and, with the generator's timers 44 ms late, 2.7 s. The full workload was not profiled.
 
+## The full workload, profiled
+
+`router_crash --tls` displaces about 13,400 viewers. On 32 otherwise idle virtual CPUs, these were the cores in use before the kill and at the surge's peak:
+
+| Threads | Before | Peak | Per returning viewer | Its public-key operations alone |
+|---|---|---|---|---|
+| Routers' handshakes | 0 | 4.5 | 0.5 ms | 0.14 ms |
+| Generators' handshakes | 0 | 7 | 0.85 ms | 0.2 ms |
+| Viewer loops | 5.6 | 6.7 of 8 | About 0.25 ms | |
+| Others | 10 | 10 | | |
+
+The machine is then saturated, and 7,000 viewers return per second, from 0.25 s on. That gives 2.2 s; the public-key operations alone would take 0.4 s.
+The rest of a handshake is spread thinly over OpenSSL 3.0's algorithm lookups, key schedule and certificate decoder. One run each, after [the fix of the refusals](bugs/routers/bug-refusals-prolong-surge.md), where the
+recovery was 2.5 s and the other students' p99 37 ms:
+
+| Tried, and not kept | Result |
+|---|---|
+| A library context with only five key types, for clients | 0.55 instead of 0.68 ms in isolation. It needs a provider of our own, and helps mostly the generator |
+| `SSL_MODE_NO_AUTO_CHAIN` | 0.35 instead of 0.37 ms in isolation |
+| Spectators' generators under `SCHED_IDLE`: all threads; handshakes only | 2.5 s and 42 ms; 2.4 s and 42 ms |
+| The latter, and the routers' handshakes too | 2.1 s and 39 ms |
+| Routers' handshakes at nice 10 throughout; the same with idle generator handshakes | 1.8 s and 49 ms; 2.7 s and 44 ms |
+
+Those differences are within the noise. In every run most commands of over 33 ms came in the first 0.75 s, whatever the priorities. That period has the students who change to their standby,
+whom the report counts among the others, and had the [stall of the descriptor table](bugs/routers/bug-descriptor-table-stall.md).
+
 ## Overload
 
 A loop refuses spectators once every write for seven ticks had waited seven ticks. Using the minimum
