@@ -44,8 +44,25 @@ stalls of 20 ms on average, and bursts of 0.5 s about every 7 s. The table has m
 
 The controller's moves came from nodes near the threshold that were marked late. The other leader changes followed silences of over 80 ms: an election, and the return 3 s later.
 
+Each mark by itself, with 9 sequencers, 9 simulators, 18 arenas and independent stalls. The figures are that share of old views in minutes 2 and 3 of the three seeds:
+
+| Marks | Old views | Leader changes in minute 3 |
+|---|---|---|
+| None | 0.58%, 0.75%, 0.49% | 7, 0, 11 |
+| Simulators | 0.61%, 0.53%, 0.52% | 7, 3, 15 |
+| Sequencers | 0.27%, 0.34%, 0.13% | 0, 0, 5 |
+| Both | 0.27%, 0.33%, 0.15% | 0, 0, 7 |
+
+So quiet leaders halve it. Marking simulators gains nothing here; it stays because it separates two slow ones, which eviction used to do. Virtual time has no CPU cost, so it does not show what
+the saved rebuilds gain. Scaling a simulator's cores by its stolen time was not built: its replicas' costs are elapsed time already.
+
+With real processes on four shared cores, a case with stalling sequencers and routers had 24 partition moves per minute before and 4 after, one run each. `noisy_hosts` made its last move 23 s
+after its first. That host was too busy to compare latencies. Where a role shares its cores, stalls count a quarter toward the mark, so that a busy host moves no leaders.
+
+Rebuilds after a loss are paced as before: slower ones would leave arenas longer with two replicas, which mask no stall.
+
 ## Rejected: members with distant ids
 
-At full size, one quiet leader waited for two noisy followers with the next ids, which suggested shared physical machines. A stride through the ids keeps the number of member sets, and so of links.
+At full size, one quiet leader waited for two noisy followers with the next ids, which suggested shared physical machines. A stride through the ids (8c766d19) keeps the number of member sets, and so of links.
 But on the 56 hosts, the stolen time of consecutive hosts was uncorrelated (r = -0.07 for 13 sequencers, -0.24 for 35 edges). A stride also spreads the controller's hosts over most partitions of a small
 cluster, so that their loss stops more than the controller; four tests rely on partitions without them.

@@ -127,11 +127,28 @@ void FaultInjector::drain_node() {
   const SimulatedNode& node =
       random_.draw_below(3) == 0 ? draw_node(NodeRole::kSimulator) : draw_any_node();
   send_node_request(node, pb::NODE_ACTION_DRAIN);
+  if (node.config.role == NodeRole::kSimulator && random_.draw_below(2) == 0) {
+    interrupt_moves();
+  }
   // A cancellation can fail, so some runs end with drained nodes.
   schedule_undo([this, &node] {
     send_node_request(
         node, random_.draw_below(4) == 0 ? pb::NODE_ACTION_REMOVE : pb::NODE_ACTION_CANCEL_DRAIN);
   });
+}
+
+void FaultInjector::interrupt_moves() {
+  const ArenaId arena_id = draw_participant().get_arena_id();
+  for (SimulatedNode* node : cluster_.select_nodes(NodeRole::kSimulator)) {
+    if (node->is_running() && !node->node->find_simulator()->find_replica_id(arena_id)) {
+      // The delay keeps a learner from catching up before the crash.
+      node->machine->set_background_task_delay(500ms);
+      undos_.emplace(simulation_.get_time() + 400ms, [this, node] {
+        node->machine->set_background_task_delay(0s);
+        crash_node(*node);
+      });
+    }
+  }
 }
 
 void FaultInjector::send_node_request(const SimulatedNode& node, pb::NodeAction action) {

@@ -35,6 +35,8 @@ class FaultInjector {
   void cut_cluster_power();
   void stop_node();
   void drain_node();
+  /// Soon crashes the simulators to which a random arena's replica could move.
+  void interrupt_moves();
   void add_node();
   void pause_machine();
   /// Pauses a node periodically: often for a slow one, and for longer for a flapping one.

@@ -39,6 +39,8 @@ constexpr Duration kMeanWindow = 1min;
 /// kNoisyMedianFactor times the median.
 constexpr float kNoisyShareMin = 0.015F;
 constexpr float kNoisyMedianFactor = 1.5F;
+/// Where a role shares its cores, the host's load causes smaller differences by chance.
+constexpr float kSharedCoreMeanWeight = 0.25F;
 /// At the limit of noisy nodes, one replaces another with this multiple of its mean stall share.
 constexpr float kNoisyReplacementFactor = 3;
 
@@ -193,6 +195,7 @@ bool OutlierDetector::update_role(const Nodes& nodes, RoleHistory& history, Inst
     auto& [node_id, health] = *entry;
     Symptoms symptoms = get_symptoms(*node, now);
     const bool is_cpu_stolen = health.report.stolen_share() > kStolenShareMax;
+    float share_weight = 1;
     // Work that moves to a peer on the same cores would wait for them too.
     if (const uint64_t cpu_set_id = node->load().cpu_set_id();
         cpu_set_id != 0 && 2 * cpu_set_sizes[cpu_set_id] > nodes.size()) {
@@ -203,9 +206,10 @@ bool OutlierDetector::update_role(const Nodes& nodes, RoleHistory& history, Inst
       const float stolen_share = is_sustained ? 0 : health.report.stolen_share();
       symptoms.stall_share =
           std::min(symptoms.stall_share, health.report.suspension_share() - stolen_share);
+      share_weight = kSharedCoreMeanWeight;
     }
-    health.mean_stall_share +=
-        mean_weight * (std::max(symptoms.stall_share, 0.0F) - health.mean_stall_share);
+    health.mean_stall_share += mean_weight * (share_weight * std::max(symptoms.stall_share, 0.0F) -
+                                              health.mean_stall_share);
     if (find_reason(symptoms, {}) != pb::EVICTION_REASON_NONE) {
       health.impaired_at = now;
     }

@@ -128,6 +128,7 @@ class SeparateHostOutliers : public testing::Test {
       for (const pb::NodeEntry& node : map.nodes()) {
         pb::HealthReport report;
         report.set_stall_share(get_share(node.description().node_id()));
+        report.set_suspension_share(report.stall_share());
         detector.record_report({node.description().node_id()}, report, now);
       }
       now += kReportInterval;
@@ -223,6 +224,17 @@ TEST_F(SeparateHostOutliers, MuchNoisierNodeReplacesAMarkedOne) {
     second_share = share;
     report_for(3min, get_share);
     EXPECT_THAT(select_ids(is_noisy), ElementsAre(share < 0.2F ? 1 : 2)) << "share=" << share;
+  }
+}
+
+TEST_F(SeparateHostOutliers, NodeThatSharesCoresWithItsPeersNeedsMoreStallsToBeMarked) {
+  add_nodes(pb::NODE_ROLE_SEQUENCER, 3);
+  for (pb::NodeEntry& node : *map.mutable_nodes()) {
+    node.mutable_load()->set_cpu_set_id(1);
+  }
+  for (const float share : {0.05F, 0.15F}) {
+    report_for(3min, [&](uint32_t node_id) { return node_id == 1 ? share : 0; });
+    EXPECT_EQ(select_ids(is_noisy).size(), share > 0.1F ? 1 : 0) << "share=" << share;
   }
 }
 
