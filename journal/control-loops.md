@@ -56,6 +56,10 @@ Each mark by itself, with 9 sequencers, 9 simulators, 18 arenas and independent 
 So quiet leaders halve it. Marking simulators gains nothing here; it stays because it separates two slow ones, which eviction used to do. Virtual time has no CPU cost, so it does not show what
 the saved rebuilds gain. Scaling a simulator's cores by its stolen time was not built: its replicas' costs are elapsed time already.
 
+An independent test then found that two slow simulators of four or five were never separated (tick age p50 21 ms against 1): a third, rounded down, allowed one mark, and a move needs two.
+Before cluster version 6 there were neither marks nor evictions. The limit for simulators now rounds up, and they are evicted for stalls until the upgrade is finalized
+(`NoisySimulators.TwoSlowOnesShareNoArenaInASmallOrUnfinalizedCluster`).
+
 With real processes on four shared cores, a case with stalling sequencers and routers had 24 partition moves per minute before and 4 after, one run each. `noisy_hosts` made its last move 23 s
 after its first. That host was too busy to compare latencies. Where a role shares its cores, stalls count a quarter toward the mark, so that a busy host moves no leaders.
 

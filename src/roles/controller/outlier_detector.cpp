@@ -109,9 +109,13 @@ bool OutlierDetector::update_evictions(const pb::ClusterMap& map, Instant now) {
   }
   bool has_changed = false;
   for (const auto& [role, nodes] : roles) {
-    has_changed |= update_role(nodes, role_histories_[role], now);
-    if (map.cluster_version() >= kSecondClusterVersion &&
-        (role == pb::NODE_ROLE_SEQUENCER || role == pb::NODE_ROLE_SIMULATOR)) {
+    const bool marks_noisy_nodes =
+        map.cluster_version() >= kSecondClusterVersion &&
+        (role == pb::NODE_ROLE_SEQUENCER || role == pb::NODE_ROLE_SIMULATOR);
+    // Marks keep two replicas of each arena on quiet simulators, which mask the third's stalls.
+    const bool evicts_for_stalls = !marks_noisy_nodes || role != pb::NODE_ROLE_SIMULATOR;
+    has_changed |= update_role(nodes, evicts_for_stalls, role_histories_[role], now);
+    if (marks_noisy_nodes) {
       has_changed |= update_noisy_nodes(nodes, role_histories_[role], now);
     }
   }
@@ -157,7 +161,8 @@ void OutlierDetector::track_stalls(NodeHealth& health, bool is_outlier, float st
   }
 }
 
-bool OutlierDetector::update_role(const Nodes& nodes, RoleHistory& history, Instant now) {
+bool OutlierDetector::update_role(const Nodes& nodes, bool evicts_for_stalls, RoleHistory& history,
+                                  Instant now) {
   std::vector<Symptoms> all_symptoms;
   std::map<uint64_t, size_t> cpu_set_sizes;
   size_t evicted_count = 0;
@@ -231,9 +236,8 @@ bool OutlierDetector::update_role(const Nodes& nodes, RoleHistory& history, Inst
     if (reason != pb::EVICTION_REASON_FLAPPING) {
       health.noisy_at = now;
     }
-    // An arena's other two replicas mask a simulator's stalls.
     if (health.eviction.reason() == pb::EVICTION_REASON_NONE && evicted_count < evicted_count_max &&
-        (!has_stalls || node->description().role() != pb::NODE_ROLE_SIMULATOR)) {
+        (!has_stalls || evicts_for_stalls)) {
       ++evicted_count;
       has_changed = true;
       health.eviction.set_reason(has_stalls && is_cpu_stolen ? pb::EVICTION_REASON_STOLEN_CPU
@@ -282,8 +286,11 @@ bool OutlierDetector::update_noisy_nodes(const Nodes& nodes, RoleHistory& histor
       quietest = entry;
     }
   }
+  // Rounding up marks two of four simulators, and only a second mark moves a replica.
+  const bool is_simulator = nodes.front()->description().role() == pb::NODE_ROLE_SIMULATOR;
+  const size_t third_count = (nodes.size() + (is_simulator ? 2 : 0)) / 3;
   // Saturated sequencers need all their peers.
-  const size_t noisy_count_max = history.saturated_at > now - kRelapseWindow ? 0 : nodes.size() / 3;
+  const size_t noisy_count_max = history.saturated_at > now - kRelapseWindow ? 0 : third_count;
   if (candidate != nodes_.end() && noisy_count < noisy_count_max) {
     set_noisy(candidate->first, candidate->second.eviction, true);
     return true;

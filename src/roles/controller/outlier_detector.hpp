@@ -66,7 +66,7 @@ class OutlierDetector {
   using Nodes = std::vector<const pb::NodeEntry*>;
 
   /// `nodes` are those of one role that are in service. Returns true after a change.
-  bool update_role(const Nodes& nodes, RoleHistory& history, Instant now);
+  bool update_role(const Nodes& nodes, bool evicts_for_stalls, RoleHistory& history, Instant now);
   bool update_noisy_nodes(const Nodes& nodes, RoleHistory& history, Instant now);
   /// Follows the series of stalls of `health`, and records it in `history` if it was short.
   static void track_stalls(NodeHealth& health, bool is_outlier, float stall_share,

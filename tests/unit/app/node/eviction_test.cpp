@@ -4,6 +4,7 @@
 
 #include "classroom_cluster.hpp"
 #include "cluster/load_warnings.hpp"
+#include "support/test_releases.hpp"
 
 namespace tickarena {
 namespace {
@@ -132,6 +133,29 @@ TEST(NoisySimulators, TwoSlowOnesOfSixShareNoArenaAndAThirdIsNotMarked) {
   EXPECT_FALSE(is_noisy(find_entry(hosts[2])));
   for (const dst::SimulatedNode* host : hosts) {
     EXPECT_FALSE(is_evicted(find_entry(host)));
+  }
+}
+
+TEST(NoisySimulators, TwoSlowOnesShareNoArenaInASmallOrUnfinalizedCluster) {
+  for (const auto& [simulator_count, is_finalized] :
+       {std::pair(4U, true), std::pair(5U, true), std::pair(6U, false)}) {
+    dst::ClusterShape shape{.simulator_count = simulator_count};
+    if (!is_finalized) {
+      shape.resources.release = make_test_release(/*is_newer=*/false);
+    }
+    ClassroomCluster test{1, shape, 1};
+    test.simulation.run_for(1s);
+    const auto hosts_arena = [&](const dst::SimulatedNode* node) {
+      return node->node->find_simulator()->find_replica_id(test.arena_ids[0]).has_value();
+    };
+    ClassroomCluster::Nodes hosts = test.cluster.select_nodes(NodeRole::kSimulator);
+    std::erase_if(hosts, std::not_fn(hosts_arena));
+    ASSERT_EQ(hosts.size(), 3);
+    hosts[0]->machine->start_throttling(35ms, 50ms);
+    hosts[1]->machine->start_throttling(35ms, 50ms);
+    test.simulation.run_for(5s);
+    EXPECT_FALSE(hosts_arena(hosts[0]) && hosts_arena(hosts[1]))
+        << "simulator_count=" << simulator_count;
   }
 }
 

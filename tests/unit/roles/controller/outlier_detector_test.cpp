@@ -215,7 +215,7 @@ TEST_F(SeparateHostOutliers, UnevenRandomStallsSettleWithTheNoisiestNodesMarked)
 }
 
 TEST_F(SeparateHostOutliers, MuchNoisierNodeReplacesAMarkedOne) {
-  add_nodes(pb::NODE_ROLE_SIMULATOR, 5);
+  add_nodes(pb::NODE_ROLE_SEQUENCER, 5);
   float second_share = 0;
   const StallShares get_share = [&](uint32_t node_id) {
     return node_id == 1 ? 0.05F : (node_id == 2 ? second_share : 0);
