@@ -121,3 +121,66 @@ and 4 to 6% in `full_arenas`; the unchanged routers took up to 7% less in the sa
 a simulator with a backlog already runs several ticks per job. In exchange, a frame would wait for the slower of two replicas instead of the second of three.
 
 The second path is not a cause: at a p99 of 233 ms on four cores, at most 5% of the students used it after the warm-up.
+
+## Where the time goes in 0.5.0
+
+9d121870 on an idle 32-core machine, with a student p50 / p99 of 37 / 108 ms. A tick's age in ms, at p50 / p99, was 4.6 / 16 when committed,
+7 / 20 when a simulator received it, 12 / 32 when published and 14 / 32 when verified. No thread is saturated by its own work:
+
+| Threads | Count | Running, cores | The busiest | In a run queue, cores |
+|---|---|---|---|---|
+| Routers' viewer loops | 12 | 6.6 | 0.72 | 4.8 |
+| Routers' verifying loops | 4 | 0.9 | 0.26 | 1.8 |
+| Simulators' live and heavy workers | 36 | 9.3 | 0.47 | 7.6 |
+| Simulators' loops | 3 | 0.8 | 0.28 | 1.6 |
+| Sequencers' loops and log threads | 6 | 1.3 | 0.35 | 1.8 |
+| Students' generators | 16 | 6.3 | 0.40 | 5.8 |
+| Spectators' generators | 9 | 1.4 | 0.16 | 5.1 |
+
+Meanwhile 4.1 cores were idle. A trace of context switches (`perf record --switch-events`, an eighth of the load on five cores) shows a router,
+two workers and several loops sharing one CPU for 50 ms while two others are half idle. So the kernel's placement of woken threads
+makes the tail. `solo_practice --tls`, with 8 idle cores, had a p99 of 30 ms in the same series.
+
+Each figure below is the student p99 of one run with 6 to 14 measured seconds, in which the host took at most 0.5 cores. Nine further runs lost 3 to 18 cores
+and had 185 ms or more. Series A and B ran 9d121870, and series C 9a89131f, each on another machine. "Fewer polls" means three or four spectators' generators
+instead of nine, and student polls every 0.7 to 1 ms.
+
+| Variant | A | B | C |
+|---|---|---|---|
+| None | 88, 104, 108 | 79 | 64, 69 |
+| jemalloc's default `lg_extent_max_active_fit`; the same CPU time in every role | 101 | | |
+| Fewer polls, which saves 0.4 to 0.6 of the generators' 7.9 cores | | 56 | 72 |
+| Generators on 9 or 10 cores of their own | | 50 | 80; with fewer polls 84, 100 |
+| Generators confined to 10 cores that nodes may use too, with fewer polls | | | 78, 107 |
+| Routers and generators apart from simulators and sequencers | | 50 | |
+| Slices of 4 to 6 ms for workers and spectators' generators | | | 79; with the generators apart 66, 104 |
+| Workers under `SCHED_BATCH`, spectators' generators under `SCHED_IDLE`, and slices of 0.1 to 0.5 ms for the loops | | 99 | |
+| Everything on 31 cores | | | 101 |
+| **Sequencers on cores of their own**, alone or with other roles apart too | 63 | 52, 55, 56 | 41 |
+
+With 0.8 to 2 cores lost, four workers per simulator instead of six gave 105 ms, 20 viewer loops 121 ms, and niceness 4 for the workers 108 ms.
+
+My wrong guesses:
+
+- **The heavy queue's niceness starves the largest arenas.** The largest arena and the next seven have the p99 of the others, usually within 5%.
+- **The generators' polling keeps idle cores from pulling work.** Series B seemed to confirm it, and C did not.
+- **Longer slices for workers let the loops preempt them.** With one worker and one loop on one core, the loop's wake-up delay at p90 does fall from 1.4 to 0.1 ms. The cluster gained nothing.
+- **A tick waits for one stalled worker's queue.** Workers share one queue, and each task wakes another worker. Only the batch that a stalled worker has begun waits, and the other two replicas cover it.
+
+### Reserved CPUs for the sequencers
+
+So from 1,000 arenas and 32 CPUs on, the benchmark runs the sequencers on four CPUs, and nothing else on two of those. This changes the measurement's
+layout, not the service. Smaller workloads stay unpinned, so that clusters that run side by side do not compete for the same four CPUs.
+
+Alternating runs of 6ab4b71c with this change on a fourth machine, with 7 measured seconds each. The unpinned runs had their affinity widened 2 s before
+the end of the warm-up. Cells have the student p99 in ms, and in brackets the cores that the host took.
+
+| Workload | Reserved | Unpinned | Reserved, and the generators apart |
+|---|---|---|---|
+| `school_day` | 68 (0.2), 82 (0.1), 134 (1.1) | 95 (0.1), 129 (0.8), 152 (1.3) | 99 (0.9), 109 (0.7); a third run exceeded the series' time limit |
+| Its commit p99 | 7, 9, 27 | 16, 26, 34 | 14, 12 |
+| `full_arenas` | 25 (0.2) | 25 (0.1) | |
+| `solo_practice --tls` | 60 (0.1) | 209 (0.1) | |
+
+The ranges overlap, and the machines differ by more than the gain. `school_day` still misses its target. It keeps 27 to 28 of the 32 cores busy, and the runs
+of any workload that reached 30 ms had 7 or more idle cores. So about four cores must be saved, and no role's profile has a function above 15%.
