@@ -167,10 +167,10 @@ My wrong guesses:
 - **Longer slices for workers let the loops preempt them.** With one worker and one loop on one core, the loop's wake-up delay at p90 does fall from 1.4 to 0.1 ms. The cluster gained nothing.
 - **A tick waits for one stalled worker's queue.** Workers share one queue, and each task wakes another worker. Only the batch that a stalled worker has begun waits, and the other two replicas cover it.
 
-### Reserved CPUs for the sequencers
+### Rejected: reserved CPUs for the sequencers
 
-So from 1,000 arenas and 32 CPUs on, the benchmark runs the sequencers on four CPUs, and nothing else on two of those. This changes the measurement's
-layout, not the service. Smaller workloads stay unpinned, so that clusters that run side by side do not compete for the same four CPUs.
+In f8c65188 the benchmark ran the sequencers on four CPUs, and nothing else on two of those, from 1,000 arenas and 32 CPUs on. It was removed because it changes
+the measurement's layout for some workloads and not the service, and figures would no longer compare with earlier releases.
 
 Alternating runs of 6ab4b71c with this change on a fourth machine, with 7 measured seconds each. The unpinned runs had their affinity widened 2 s before
 the end of the warm-up. Cells have the student p99 in ms, and in brackets the cores that the host took.

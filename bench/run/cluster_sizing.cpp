@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "app/local_cluster/cluster_directory.hpp"
-
 namespace tickarena::bench {
 namespace {
 
@@ -18,13 +16,6 @@ constexpr double kArenasPerRouter = 500;
 constexpr uint32_t kCoresPerRouter = 8;
 /// The controller replaces a log member that has been dead this long, if there is a spare.
 constexpr Duration kMemberReplacementDelay = 60s;
-/// A machine of this size that runs this many arenas reserves CPUs for the sequencers. Otherwise
-/// their loops wait in run queues for longer than they run (journal/school-day.md).
-constexpr size_t kReservationCpuCountMin = 32;
-constexpr size_t kReservationArenaCountMin = 1000;
-/// Sequencers run on the first eighth of the CPUs, and nothing else on the first sixteenth.
-constexpr std::ptrdiff_t kCpusPerSequencerCpu = 8;
-constexpr std::ptrdiff_t kCpusPerReservedCpu = 16;
 
 uint32_t count_processes(double client_count, double clients_per_process) {
   return static_cast<uint32_t>(std::ceil(client_count / clients_per_process));
@@ -49,29 +40,6 @@ uint32_t add_spares(const Workload& workload, NodeRole role, uint32_t needed_cou
     }
   }
   return std::max(count_min, needed_count + spare_count);
-}
-
-void reserve_sequencer_cpus(const std::vector<int>& cpus, ClusterLayout& layout) {
-  LocalClusterOptions& cluster = layout.cluster;
-  // The other roles still share their CPUs, so they keep the thread counts of an unpinned cluster.
-  const std::map<NodeRole, uint32_t> thread_counts = {
-      {NodeRole::kSimulator, choose_thread_count(cluster, NodeRole::kSimulator)},
-      {NodeRole::kRouter, choose_thread_count(cluster, NodeRole::kRouter)}};
-  cluster.customize_config = [customize_config = std::move(cluster.customize_config),
-                              thread_counts](NodeConfig& config) {
-    if (const auto entry = thread_counts.find(config.role); entry != thread_counts.end()) {
-      config.thread_count = entry->second;
-    }
-    if (customize_config) {
-      customize_config(config);
-    }
-  };
-  layout.generator_cpus.assign(cpus.begin() + std::ssize(cpus) / kCpusPerReservedCpu, cpus.end());
-  for (const NodeRole role : kNodeRoles) {
-    cluster.cpu_affinity[role] = layout.generator_cpus;
-  }
-  cluster.cpu_affinity[NodeRole::kSequencer].assign(
-      cpus.begin(), cpus.begin() + std::ssize(cpus) / kCpusPerSequencerCpu);
 }
 
 }  // namespace
@@ -149,9 +117,6 @@ Result<ClusterLayout> choose_cluster_layout(const Workload& workload,
         customize_config(config);
       }
     };
-  } else if (router_core_count == 0 && machine.cpus.size() >= kReservationCpuCountMin &&
-             workload.arenas.size() >= kReservationArenaCountMin) {
-    reserve_sequencer_cpus(machine.cpus, layout);
   }
   return layout;
 }

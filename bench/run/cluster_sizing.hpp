@@ -20,8 +20,7 @@ struct ClusterLayout {
 
 /// Chooses the processes of a local cluster, so that every client fits under the open file limit
 /// during every fault. With a positive `router_core_count`, the routers share that many CPUs, and
-/// the other processes keep off them if any remain. Otherwise a large workload on a large machine
-/// reserves CPUs for the sequencers.
+/// the other processes keep off them if any remain.
 [[nodiscard]] Result<ClusterLayout> choose_cluster_layout(const Workload& workload,
                                                           const MachineResources& machine,
                                                           uint32_t router_core_count);

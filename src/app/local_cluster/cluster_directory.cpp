@@ -80,6 +80,18 @@ fs::path get_cluster_root(const NodeConfig& config) {
   return fs::path(config.data_directory).parent_path().parent_path();
 }
 
+/// Divides the CPUs among the processes of a role, which would otherwise each use all of them.
+uint32_t choose_thread_count(const LocalClusterOptions& options, NodeRole role) {
+  const auto affinity = options.cpu_affinity.find(role);
+  const uint32_t node_count = get_node_count(options, role);
+  if (affinity != options.cpu_affinity.end() && !affinity->second.empty()) {
+    return std::max<uint32_t>(1, affinity->second.size() / node_count);
+  }
+  const uint32_t cpu_count = measure_process_usage().core_count;
+  const uint32_t cpu_share = role == NodeRole::kSimulator ? cpu_count * 5 / 8 : cpu_count * 3 / 8;
+  return std::max<uint32_t>(1, cpu_share / node_count);
+}
+
 class DirectoryBuilder {
  public:
   DirectoryBuilder(const LocalClusterOptions& options, fs::path root)
@@ -318,17 +330,6 @@ class DirectoryBuilder {
 };
 
 }  // namespace
-
-uint32_t choose_thread_count(const LocalClusterOptions& options, NodeRole role) {
-  const auto affinity = options.cpu_affinity.find(role);
-  const uint32_t node_count = get_node_count(options, role);
-  if (affinity != options.cpu_affinity.end() && !affinity->second.empty()) {
-    return std::max<uint32_t>(1, affinity->second.size() / node_count);
-  }
-  const uint32_t cpu_count = measure_process_usage().core_count;
-  const uint32_t cpu_share = role == NodeRole::kSimulator ? cpu_count * 5 / 8 : cpu_count * 3 / 8;
-  return std::max<uint32_t>(1, cpu_share / node_count);
-}
 
 Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& options) {
   std::error_code error;

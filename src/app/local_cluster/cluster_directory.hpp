@@ -24,9 +24,6 @@ struct ClusterDirectory {
   std::vector<LocalNode> nodes;
 };
 
-/// Divides the CPUs among the processes of a role, which would otherwise each use all of them.
-[[nodiscard]] uint32_t choose_thread_count(const LocalClusterOptions& options, NodeRole role);
-
 /// Creates or reopens the directory, and writes the configuration of every node. Keys are kept, and
 /// so are ports that are still free.
 Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& options);

@@ -4,9 +4,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <numeric>
-
-#include "app/local_cluster/cluster_directory.hpp"
 #include "base/text_file.hpp"
 #include "bench/cluster_sizing.hpp"
 #include "bench/fault_targets.hpp"
@@ -110,30 +107,6 @@ TEST(ClusterSizing, LeavesRoomForDisplacedViewersAndReservesRouterCores) {
   EXPECT_THAT(layout.generator_cpus, ElementsAre(0, 1));
   EXPECT_FALSE(layout.cluster.enable_fault_injection);
   EXPECT_FALSE(choose_cluster_layout(load_workload("smoke.json"), machine, 7));
-}
-
-TEST(ClusterSizing, ReservesSequencerCpusOnlyForLargeWorkloadsOnLargeMachines) {
-  MachineResources machine{std::vector<int>(32), 20'000};
-  std::iota(machine.cpus.begin(), machine.cpus.end(), 0);
-  const Workload workload = load_workload("school_day.json");
-  const ClusterLayout layout = choose_cluster_layout(workload, machine, 0).value();
-  EXPECT_THAT(layout.cluster.cpu_affinity.at(NodeRole::kSequencer), ElementsAre(0, 1, 2, 3));
-  EXPECT_EQ(layout.generator_cpus, std::vector(machine.cpus.begin() + 2, machine.cpus.end()));
-
-  LocalClusterOptions unpinned = layout.cluster;
-  unpinned.cpu_affinity.clear();
-  for (const NodeRole role : {NodeRole::kSimulator, NodeRole::kRouter}) {
-    EXPECT_EQ(layout.cluster.cpu_affinity.at(role), layout.generator_cpus);
-    NodeConfig config;
-    config.role = role;
-    layout.cluster.customize_config(config);
-    EXPECT_EQ(config.thread_count, choose_thread_count(unpinned, role));
-  }
-
-  EXPECT_TRUE(choose_cluster_layout(load_workload("class_period.json"), machine, 0)
-                  ->cluster.cpu_affinity.empty());
-  machine.cpus.resize(16);
-  EXPECT_TRUE(choose_cluster_layout(workload, machine, 0)->cluster.cpu_affinity.empty());
 }
 
 TEST(FaultTargets, FollowLoadAndScope) {
