@@ -145,7 +145,7 @@ void RoverMotion::estimate_gap() {
   view_heading_ = view_heading_.value_or(0) + correction;
   if (request_.is_turn && !damping_ && !probe_ &&
       compute_gap_correction(0) != compute_gap_correction(kDampingMax)) {
-    probe_.emplace();
+    probe_ = DampingProbe{};
   }
 }
 
