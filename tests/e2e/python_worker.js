@@ -11,7 +11,8 @@ const lines = [];
 const scope = { fetch };
 loadBundle(bundle, scope, {
   "@micropython/micropython-webassembly-pyscript/micropython.mjs": {
-    loadMicroPython: () => loadMicroPython({ stdout: (line) => lines.push(line) }),
+    loadMicroPython: (options) =>
+      loadMicroPython({ ...options, url: undefined, stdout: (line) => lines.push(line) }),
   },
 });
 const simulation = await createSimulation(scene);

@@ -55,4 +55,13 @@ with tickarena.join_arena(sys.argv[1], name="Ada", timeout_s=60) as arena:
     assert.equal(arena.participantId, 1);
   }
   assert.equal((await runPython(["-c", source, urls[2]])).stdout, "1\n");
+
+  // After a removal, each token of the link has a stored identity that is invalid.
+  await cluster.api.removeStudent(id, 1);
+  for (const url of urls.slice(0, 2)) {
+    const arena = await joinArena(url, { name: "Ada", timeoutMs: 60_000 });
+    arena.close();
+    assert.equal(arena.participantId, 2);
+  }
+  assert.equal((await runPython(["-c", source, urls[2]])).stdout, "2\n");
 });

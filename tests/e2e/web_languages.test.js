@@ -245,3 +245,44 @@ print(robot.get_x(), robot.get_y())`,
     }
   });
 }
+
+async function openPracticeEditor(t) {
+  const links = await fixture.cluster.createArena(SCENE);
+  const [page] = await joinInBrowser(t, fixture.browser, [links.student]);
+  await clickButton(page, "Code");
+  await clickButton(page, "Practice");
+  await waitForStatus(page, "Practice");
+  await page.getByLabel("Language").selectOption("JavaScript");
+  await page.locator("#language:enabled").waitFor();
+  return page;
+}
+
+test("each run in practice starts at the step count of an offline simulation", async (t) => {
+  const page = await openPracticeEditor(t);
+  const { stepCount } = await createSimulation(SCENE);
+  for (let run = 0; run < 2; run++) {
+    const source = `const startCount = arena.stepCount;
+await arena.waitForSteps(10);
+console.log("run${run}", startCount, arena.stepCount);`;
+    const output = await runProgram(page, source, `run${run}`);
+    assert.equal(output.split("\n")[0], `run${run} ${stepCount} ${stepCount + 10}`);
+  }
+});
+
+test("a loop of calls that need no step lets time pass in practice, equally in each run", async (t) => {
+  const page = await openPracticeEditor(t);
+  const outputs = [];
+  for (let run = 0; run < 2; run++) {
+    const source = `let callCount = 0;
+for (const endCount = arena.stepCount + 3; arena.stepCount < endCount; callCount++) {
+  await arena.enableSensors({ angles: [0] });
+}
+for (const endCount = arena.stepCount + 3; arena.stepCount < endCount; callCount++) {
+  await arena.fetchDetails().catch(() => {});
+}
+console.log("run${run}", callCount);`;
+    outputs.push((await runProgram(page, source, `run${run}`)).match(/^run\d (\d+)/)[1]);
+  }
+  // In each of six steps, 16 calls end at once and the next one waits.
+  assert.deepEqual(outputs, ["102", "102"]);
+});

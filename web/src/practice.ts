@@ -8,10 +8,14 @@ const BACKLOG_TICK_COUNT_MAX = 4;
 export class SimulationClock {
   /** While this is set, a due step runs only if it returns true. */
   requestStep?: () => boolean;
+  /** Of the new simulation. Its own count continues through reset(). */
+  readonly initialStepCount: number;
   private dueTime = performance.now();
   private readonly timer = setInterval(() => this.runDueSteps(), TICK_MS / 2);
 
-  constructor(readonly simulation: Simulation) {}
+  constructor(readonly simulation: Simulation) {
+    this.initialStepCount = simulation.stepCount;
+  }
 
   runDueSteps(): void {
     const now = performance.now();

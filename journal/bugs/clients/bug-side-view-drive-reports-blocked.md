@@ -7,4 +7,7 @@
 **Fix.** Once a slow drive loses over half of its speed, the next ones add the measured loss, or twice their speed while the rover stands. The addition ends at 0.4 m/s, which is the
 traction of one step, so the rover pushes no harder than in a fast drive. On a top-down floor without an obstacle it stays 0.
 
-**Tests.** `RoverMotionFaults.DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt`, `test_delayed_drive_arrives_in_a_side_view_scene`.
+**Regression.** An independent test found that a rover which cannot rest on a slope never stalled with the addition, so only the timeout ended its drive: after 12.8 s instead of 1.2 s on a
+ramp of 0.5 rad. The addition now ends for good after 45 steps and eight periods without progress, and that drive returns false after 2.2 s. At a delay of 12 ticks, such a drive can take 8 s instead of 2 to 3 s.
+
+**Tests.** `RoverMotionFaults.DriveThatCannotRestOnASlopeEndsBeforeItsTimeout`, `RoverMotionFaults.DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt`, `test_delayed_drive_arrives_in_a_side_view_scene`.

@@ -10,4 +10,8 @@ program's reaction to those, so each command gets the tick that it gets offline.
 **Cost.** A round trip to the worker for each step. A program that computes for long runs in slow motion, and one that never waits stops the scene until **Stop**.
 Timers of the wall clock, such as `setTimeout()`, still let steps pass.
 
-**Test.** "in practice ends where it does offline" in `web_languages.test.js`, for JavaScript and Python.
+**Later finds.** An independent test found two more faults. A loop of `await arena.enableSensors()` stopped the scene, because each result outdated the barrier: after 16 results
+in the tick of their call, further ones now follow the next step (not `waitForTick()`, which skips ticks after a delay, so 3 of 10 runs differed).
+And `arena.stepCount` continued through the reset: a program's views now omit the steps before its run.
+
+**Tests.** In `web_languages.test.js`: "in practice ends where it does offline", for JavaScript and Python, "a loop of calls that need no step" and "each run in practice starts at the step count".

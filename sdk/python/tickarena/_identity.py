@@ -27,9 +27,14 @@ def join_with_stored_identity(link: Link, name: str) -> dict[str, Any]:
     if stored_token is None:
         # Release 0.2.0 stored identities under the lower-case name.
         stored_token = _load_identity(f"{link.token}\n{lower_case_name}")
+    shared_token = _load_identity(link_key)
     if stored_token is None:
-        stored_token = _load_identity(link_key)
-    if not (join := _join_if_valid(link, name, stored_token)):
+        stored_token = shared_token
+    join = _join_if_valid(link, name, stored_token)
+    if not join and shared_token != stored_token:
+        # After a removal, another token of the link may have stored the new identity.
+        join = _join_if_valid(link, name, shared_token)
+    if not join:
         join = request_join(link, name)
         # Concurrent programs all adopt the identity of the first one that creates this entry.
         entry_key = key if stored_token is None else f"{key}\n{stored_token}"

@@ -25,11 +25,16 @@ export async function joinWithStoredIdentity(
   const linkKey =
     linkNonce && !subject ? `${arenaId} ${linkId} ${linkNonce}\n${foldCase(lowerCaseName)}` : key;
   // Release 0.2.0 stored identities under the lower-case name.
-  const storedToken =
+  const ownToken =
     (await useStorage(() => loadIdentity(key))) ??
-    (await useStorage(() => loadIdentity(`${linkToken}\n${lowerCaseName}`))) ??
-    (await useStorage(() => loadIdentity(linkKey)));
+    (await useStorage(() => loadIdentity(`${linkToken}\n${lowerCaseName}`)));
+  const sharedToken = await useStorage(() => loadIdentity(linkKey));
+  const storedToken = ownToken ?? sharedToken;
   let join = await joinIfValid(storedToken ?? "");
+  if (!join && sharedToken !== storedToken) {
+    // After a removal, another token of the link may have stored the new identity.
+    join = await joinIfValid(sharedToken ?? "");
+  }
   if (!join) {
     const newJoin = await joinWithToken(linkToken);
     // Concurrent programs all adopt the identity of the first one that creates this entry.

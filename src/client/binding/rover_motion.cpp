@@ -324,6 +324,7 @@ void RoverMotion::detect_obstacle(const Drive& drive) {
     stalled_step_count_ = is_stalled ? stalled_step_count_ + step_count : 0;
     estimate_friction(drive);
   }
+  check_friction_progress(step_count);
   const double speed_limit = kFloorSpeedMin / (request_.is_turn ? kHalfTrackM : 1);
   const double timeout_s =
       kTimeoutBaseS + kTimeoutPeriodCount * static_cast<double>(period_ticks) * kStepS +
@@ -338,7 +339,7 @@ void RoverMotion::estimate_friction(const Drive& drive) {
   const double speed = std::abs(drive.speeds.forward);
   const double velocity = drive.speeds.forward < 0 ? -state_.velocity_x : state_.velocity_x;
   // A rover that is still reversing shows nothing, and a faster one that is held has an obstacle.
-  if (speed == 0 || velocity < -0.1 * speed ||
+  if (is_friction_ignored_ || speed == 0 || velocity < -0.1 * speed ||
       (drive.friction_speed == 0 && (speed > kFrictionSpeedMax || velocity > speed / 2))) {
     return;
   }
@@ -346,6 +347,23 @@ void RoverMotion::estimate_friction(const Drive& drive) {
   const double factor = velocity < 0.1 * speed ? 2 : 1;
   friction_speed_ =
       std::clamp(factor * (speed + drive.friction_speed - velocity), 0.0, kFrictionSpeedMax);
+}
+
+void RoverMotion::check_friction_progress(uint64_t step_count) {
+  if (friction_speed_ == 0) {
+    return;
+  }
+  const double distance = std::abs(state_.x);
+  if (!closest_distance_ || distance < *closest_distance_ - get_distance_tolerance() / 4) {
+    closest_distance_ = distance;
+    step_count_without_progress_ = 0;
+    return;
+  }
+  step_count_without_progress_ += step_count;
+  if (step_count_without_progress_ > std::max(kStalledStepCountMax, 8 * get_period_ticks())) {
+    is_friction_ignored_ = true;
+    friction_speed_ = 0;
+  }
 }
 
 bool RoverMotion::is_at_rest() const {

@@ -104,6 +104,9 @@ class RoverMotion {
                                                   const protocol::RoverState* reading);
   /// Updates `friction_speed_` from the velocity under `drive`.
   void estimate_friction(const Drive& drive);
+  /// Ends the compensation for good if the rover comes no closer to its target with it. On a slope,
+  /// where the rover cannot rest, it would hide the stall until the motion's timeout.
+  void check_friction_progress(uint64_t step_count);
   /// Sets `target_` once the rover neither spins nor skids.
   void choose_target(const protocol::RoverState& reading);
   /// Updates `state_`, and detects a relocated rover.
@@ -130,6 +133,10 @@ class RoverMotion {
   std::optional<DampingProbe> probe_;
   /// In m/s: how much slower than its wheels the rover moves, because it drags on the ground.
   double friction_speed_ = 0;
+  /// The least distance from the target with that compensation, and the steps since then.
+  std::optional<double> closest_distance_;
+  uint64_t step_count_without_progress_ = 0;
+  bool is_friction_ignored_ = false;
   /// From the view at which the last applied command was sent to that command's tick; or 0.
   uint64_t measured_delay_ticks_ = 0;
   /// The delay that the next command is expected to have.

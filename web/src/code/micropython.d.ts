@@ -2,6 +2,7 @@
 declare module "@micropython/micropython-webassembly-pyscript/micropython.mjs" {
   export function loadMicroPython(options: {
     url: string;
+    pystack: number;
     stdout: (line: string) => void;
     stderr: (line: string) => void;
   }): Promise<{

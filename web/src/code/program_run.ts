@@ -13,6 +13,8 @@ import {
 
 /** After this time, the output says why a run has not started or stopped yet. */
 const BRAKE_NOTICE_DELAY_MS = 3000;
+/** In practice, further calls that need no step wait for one, so a loop of them lets time pass. */
+const IMMEDIATE_RESULT_COUNT_MAX = 16;
 
 function copyView(arena: Arena, sensorParameters?: string): ViewCopy {
   const liveUntil = Date.now() + arena.getLiveDurationMs();
@@ -35,6 +37,12 @@ export class ProgramRun {
   private sensorParameters?: string;
   /** Of the messages to the worker, without barriers. */
   private messageCount = 0;
+  /** Since the last tick, of the calls that ended in the tick in which they began. */
+  private immediateResultCount = 0;
+  /** The results beyond IMMEDIATE_RESULT_COUNT_MAX. */
+  private readonly nextTickResults: PageMessage[] = [];
+  /** In practice, the steps before this run, which its views omit. */
+  private earlierStepCount = 0;
   /** "idle": the program has reacted to every message, and waits for the next step. */
   private phase: "loading" | "running" | "awaitingBarrier" | "idle" = "loading";
   /** Set when the program ends. Resolves once the run sends no further command. */
@@ -79,12 +87,13 @@ export class ProgramRun {
     }
     this.sandbox = new ProgramSandbox((message) => this.handleMessage(message), failWithText);
     this.listenerRemovers = [
-      arena.on("tick", () => this.sendView()),
+      arena.on("tick", () => this.handleTick()),
       arena.on("status", () => this.sendView()),
       arena.on("close", reportClosure),
     ];
     if (this.clock) {
       this.clock.requestStep = () => this.requestStep();
+      this.earlierStepCount = arena.stepCount - this.clock.initialStepCount;
       this.listenerRemovers.push(() => delete this.clock?.requestStep);
     }
     this.sendMessage({ type: "start", ...program });
@@ -140,11 +149,18 @@ export class ProgramRun {
     return isIdle;
   }
 
+  private handleTick(): void {
+    this.immediateResultCount = 0;
+    this.results.push(...this.nextTickResults.splice(0));
+    this.sendView();
+  }
+
   private sendView(): void {
     this.isViewOutdated = this.isViewInTransit;
     if (!this.isViewInTransit) {
       this.isViewInTransit = true;
       const view = copyView(this.arena, this.sensorParameters);
+      view.fields = { ...view.fields, stepCount: view.fields.stepCount - this.earlierStepCount };
       // While the clock waits for the program, no view becomes outdated.
       this.sendMessage({ type: "view", view: this.clock ? { ...view, copiedAt: Infinity } : view });
       this.results.splice(0).forEach((result) => this.sendMessage(result));
@@ -178,6 +194,8 @@ export class ProgramRun {
     if (!FORWARDED_METHODS.includes(method)) {
       return;
     }
+    const { tick } = this.arena.tickInfo;
+    let message: PageMessage;
     try {
       const result: unknown = Reflect.apply(this.arena[method], this.arena, parameters);
       if (method === "enableSensors") {
@@ -193,12 +211,20 @@ export class ProgramRun {
           result as Promise<CommandOutcome>,
         );
       }
-      const value = await result;
-      this.results.push({ type: "result", callId, value });
+      message = { type: "result", callId, value: await result };
     } catch (error) {
-      const { message, code } = error as Partial<TickarenaError>;
-      this.results.push({ type: "result", callId, error: message, code });
+      const { message: text, code } = error as Partial<TickarenaError>;
+      message = { type: "result", callId, error: text, code };
     }
+    if (
+      this.clock &&
+      this.arena.tickInfo.tick === tick &&
+      ++this.immediateResultCount > IMMEDIATE_RESULT_COUNT_MAX
+    ) {
+      // Arena.waitForTick() would skip ticks according to the wall clock.
+      return void this.nextTickResults.push(message);
+    }
+    this.results.push(message);
     this.sendView();
   }
 }

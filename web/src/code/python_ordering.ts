@@ -29,6 +29,21 @@ function ignoresOrder(source: PythonSource, node: SyntaxNode): boolean {
   );
 }
 
+/** Whether a loop, `*`, a method or a built-in function lists the keys or values of `node`. */
+function isIterated(source: PythonSource, node: SyntaxNode): boolean {
+  const { parent, prevSibling } = node;
+  if (parent?.name === "MemberExpression") {
+    return !prevSibling && /^(items|keys|values)$/.test(source.getName(parent) ?? "");
+  }
+  const callee = parent?.name === "ArgList" ? parent.prevSibling : null;
+  return (
+    (parent?.name !== "BinaryExpression" && /^(in|\*)$/.test(source.getText(prevSibling))) ||
+    /(^(enumerate|filter|iter|list|map|max|min|reversed|tuple|zip)|\.join)$/.test(
+      source.getText(callee),
+    )
+  );
+}
+
 /** Turns a display or a comprehension into a list of entries for make_dict(). */
 function convertDictionary(source: PythonSource, node: SyntaxNode): void {
   const loop = node.getChild("for");
@@ -151,13 +166,20 @@ export function keepOrder(source: PythonSource): void {
     const name = source.getText(parameter);
     const body = parameter.parent?.parent?.getChild("Body") ?? parameter;
     const statement = listChildren(body).at(1);
-    const isOrderedUse = (node: SyntaxNode) =>
-      node.name === "VariableName" &&
-      body.from <= node.from &&
-      node.to <= body.to &&
-      source.getText(node) === name &&
-      !ignoresOrder(source, node);
-    if (statement && source.nodes.some(isOrderedUse)) {
+    const uses = source.nodes.filter(
+      (node) =>
+        node.name === "VariableName" &&
+        body.from <= node.from &&
+        node.to <= body.to &&
+        source.getText(node) === name,
+    );
+    // An OrderedDict prints differently, which is invisible only if each use copies it into a call.
+    const isOnlyForwarded =
+      uses.length > 0 &&
+      uses.every(
+        ({ parent, prevSibling }) => parent?.name === "ArgList" && prevSibling?.name === "**",
+      );
+    if (statement && (isOnlyForwarded || uses.some((node) => isIterated(source, node)))) {
       source.insertBeforeStatement(statement, `${name} = _order_keywords(${name})`);
     }
   }

@@ -57,6 +57,8 @@ async function runPython(
   self.fetch = () => Promise.resolve(new Response(wasmFile, { headers }));
   const python = await loadMicroPython({
     url: "micropython.wasm",
+    // In words, twice the default, because the inserted helpers enlarge a function's frame.
+    pystack: 4096,
     stdout: console.log,
     stderr: console.error,
   });

@@ -242,6 +242,22 @@ TEST(RoverMotionFaults, DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt) {
   }
 }
 
+TEST(RoverMotionFaults, DriveThatCannotRestOnASlopeEndsBeforeItsTimeout) {
+  for (const int gravity : {1, -1, -5}) {
+    for (const int delay_ticks : {1, 2, 6}) {
+      for (const double distance : {0.05, -0.3}) {
+        SCOPED_TRACE(
+            fmt::format("gravity={} delay_ticks={} distance={}", gravity, delay_ticks, distance));
+        MotionTest test(2, fmt::format(R"("gravity": [{}, 0], "bodies": [])", gravity));
+        test.starts_at_rest = false;
+        test.run_motion(make_drive(distance), {.delay_ticks = delay_ticks});
+        // The timeout exceeds 600 ticks.
+        EXPECT_LE(test.tick_count, 300);
+      }
+    }
+  }
+}
+
 TEST(RoverMotionFaults, SlideAlongAWallIsBlocked) {
   for (const int delay_ticks : {1, 7, 90}) {
     for (const int degrees : {6, 10, 20, 30, 60, 90}) {
