@@ -118,12 +118,6 @@ def list_unittest_jobs(suite: str, core_count: int, *builds: Job) -> Iterator[Jo
         yield dataclasses.replace(job, directory=directory, environment=environment)
 
 
-def list_operations_jobs() -> Iterator[Job]:
-    # HAProxy computes two TLS handshakes per viewer, and commands are refused if joins are slow.
-    for job in list_unittest_jobs("operations", 2):
-        yield dataclasses.replace(job, core_count=4) if "/test_haproxy." in job.name else job
-
-
 def list_thread_jobs() -> Iterator[Job]:
     executable = str(Path("build/thread/bin/tickarena").resolve())
     for job in list_unittest_jobs("threads", 12, BUILD_THREAD):
@@ -221,7 +215,7 @@ DEFAULT_SUITES: Suites = {
         make_cluster_job("smoke/run", [*SMOKE_COMMAND.split(), "--report=build/smoke.json"], 16)
     ],
     "package": lambda: [make_cluster_job("package/run", ["sh", "-c", PACKAGE_SCRIPT], 4)],
-    "operations": list_operations_jobs,
+    "operations": lambda: list_unittest_jobs("operations", 2),
     "independent": list_independent_jobs,
     "access": lambda: list_unittest_jobs("access", 2),
     "regression": lambda: list_unittest_jobs("regression", 2),

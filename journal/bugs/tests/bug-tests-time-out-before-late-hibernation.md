@@ -15,4 +15,4 @@ The product is unchanged. It could ignore the links of simulators here, but a ro
 
 `test_promises_hold_through_router_and_gateway_failures` fails once joins through the proxy take about 1.5 s, and
 `test_full_router_redirects_through_proxy` on half a core (known issue U12). On two cores the slowest join takes 0.6 to 0.8 s.
-The runner now gives the tests of HAProxy four cores.
+Four cores for these tests were tried and withdrawn after a review, because they would hide U12 instead of correcting a test.
