@@ -5,6 +5,7 @@ Replicas, suspension and admission.
 - [Restarts of all simulators suspended a healthy arena for good](bug-3.3-suspension-after-restarts.md)
 - [A crash in a checkpoint was never attributed, and a suspended arena was never archived](bug-5.21-crash-in-checkpoint.md)
 - [A saturated cluster kept admitting classes](bug-5.22-shared-core-admission.md)
+- [Admission ignores stolen CPU time (open)](bug-admission-ignores-stolen-time.md)
 - [Acknowledged commands of a suspended arena never resolved](bug-7-commands-of-suspended-arena.md)
 - [A join returned without a rover if the arena was suspended at that moment](bug-claim-in-suspended-arena.md)
 - [Jitter, or one slow arena, closed admission while cores were free](bug-delay-closes-admission.md)
