@@ -65,6 +65,20 @@ after its first. That host was too busy to compare latencies. Where a role share
 
 Rebuilds after a loss are paced as before: slower ones would leave arenas longer with two replicas, which mask no stall.
 
+## `noisy_hosts` on 32 cores
+
+Three alternating runs of each commit, without a violation.
+
+| | 6469f8f2 | e6eec04f |
+|---|---|---|
+| Cores lost to the host | 0.2, 0.9, 0 | 3.7, 0, 0 |
+| Student p99, ms | 62, 62, 59 | 62, 54, 53 |
+| Student p99.9, ms | 104, 112, 98 | 108, 93, 92 |
+| Ticks/s of the slowest arena | 58.5, 58.5, 58.7 | 58.5, 58.0, 58.4 |
+| Server cores | 3.8, 4.6, 3.5 | 5.9, 4.0, 4.2 |
+
+Without stolen time, the p99 is 5 ms lower and the servers use 0.5 to 0.7 cores more, against a single such run of 6469f8f2. The commits differ in more than the control loops.
+
 ## Rejected: members with distant ids
 
 At full size, one quiet leader waited for two noisy followers with the next ids, which suggested shared physical machines. A stride through the ids (8c766d19) keeps the number of member sets, and so of links.

@@ -162,6 +162,25 @@ best target. Targets must now also have a peer link.
 In one run of `router_crash_snapshot.json`, the routers had 0, 0, 12,596 and 12,787 viewers when two of
 them restarted, and between 5,561 and 5,934 each 6 s later.
 
+## `failover` and `router_crash --tls` on 32 cores
+
+Three alternating runs of each commit, without a violation. A gap is a student's longest wait between two ticks.
+
+| | 6469f8f2 | e6eec04f |
+|---|---|---|
+| `failover`: cores lost to the host | 0.5, 2.3, 0 | 9.3, 3.6, 0 |
+| Gap for a killed sequencer, ms | 30, 30, 26 | 111, 103, 28 |
+| Gap for a frozen sequencer, ms | 104, 98, 104 | 150, 105, 99 |
+| Gap for a killed simulator, ms | 39, 61, 37 | 90, 44, 24 |
+| Gap for a diverged simulator, ms | 25, 25, 23 | 110, 47, 23 |
+| `router_crash`: cores lost to the host | 1.1, 3.6, 0.1 | 4.1, 0.2, 0.3 |
+| Displaced viewers | 14,541, 14,920, 13,044 | 16,846, 14,255, 13,530 |
+| Recovery, s | 2.0, 21.4, 2.7 | 7.9, 2.7, 2.4 |
+| Other students' p99, ms | 43, 70, 52 | 116, 41, 38 |
+
+Only the third `failover` runs are comparable. The longer gaps of e6eec04f coincide with more stolen time, which does not exclude a regression under such load.
+With about four cores lost, a router crash recovered in 7.9 s instead of 21.4 s, one run each.
+
 ## Public failure reports
 
 | Report | Failure | Test |
