@@ -119,6 +119,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is evicted for {{ $labels.reason }}"
+      - alert: TickarenaNodeNoisy
+        expr: tickarena_noisy == 1
+        # One burst of stalls marks a node for 10 minutes.
+        for: 12m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps stalling more than its peers"
       - alert: TickarenaCommitSlow
         expr: >-
           histogram_quantile(0.99, sum by (instance, le)

@@ -104,12 +104,15 @@ struct ProcessUsage {
   Duration thread_cpu_time{};
   /// The part of `core_count` that exceeds the CPU quota; below 1.
   float throttled_core_count = 0;
-  /// The used share of the control group's memory limit, or 0 without one.
+  /// The share of `memory_limit_mib` that all processes under that limit use.
   float memory_utilization = 0;
-  /// Equal for the processes of one host that have the same cores; 0 under a lower CPU quota.
+  /// Equal for the processes of one host that have the same cores or, if that is lower, share one
+  /// CPU quota; 0 if unknown.
   uint64_t cpu_set_id = 0;
-  /// Of the control group; 0 without one.
+  /// Of the control group or, if lower, the host's memory; 0 if unknown.
   uint32_t memory_limit_mib = 0;
+  /// Equal for the processes that share that limit; 0 if unknown.
+  uint64_t memory_group_id = 0;
 };
 
 /// Of the calling thread, since it started.
@@ -124,6 +127,7 @@ struct HostTimes {
   /// Includes `stolen_time`.
   uint64_t busy_time = 0;
   uint64_t stolen_time = 0;
+  uint64_t idle_time = 0;
 };
 
 /// The TCP data segments of a stream, in both directions. The counts wrap around.

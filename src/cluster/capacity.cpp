@@ -65,6 +65,8 @@ double apply_zone_reserve(double core_limit,
 
 Budget sum_memory(std::span<const LoadedNode> nodes) {
   Budget memory_mib;
+  // Each report has the usage of its whole group, but only its own reservations.
+  std::map<uint64_t, double> group_used_mibs;
   for (const auto& [entry, load, simulator_load] : nodes) {
     if (!is_simulator_in_service(*entry)) {
       continue;
@@ -73,9 +75,15 @@ Budget sum_memory(std::span<const LoadedNode> nodes) {
     if (limit_mib == 0) {
       return Capacity().memory_mib;
     }
-    memory_mib.limit += kMemoryUtilizationMax * limit_mib;
-    memory_mib.reserved +=
-        load->memory_utilization() * limit_mib + simulator_load->reserved_memory_mib();
+    const uint64_t group_id =
+        load->memory_group_id() != 0 ? load->memory_group_id() : entry->description().node_id();
+    const auto [group, is_new] = group_used_mibs.try_emplace(group_id, 0);
+    group->second = std::max(group->second, load->memory_utilization() * limit_mib);
+    memory_mib.limit += is_new ? kMemoryUtilizationMax * limit_mib : 0;
+    memory_mib.reserved += simulator_load->reserved_memory_mib();
+  }
+  for (const auto& [group_id, used_mib] : group_used_mibs) {
+    memory_mib.reserved += used_mib;
   }
   return memory_mib;
 }
@@ -112,9 +120,10 @@ Capacity compute_capacity(std::span<const LoadedNode> nodes) {
     }
     zone.core_limit += limit;
     capacity.cores.limit += limit;
-    capacity.hot_cores.limit +=
-        kHotThreadUtilizationMax *
-        (simulator_load->thread_count() != 0 ? simulator_load->thread_count() : core_count);
+    // The cost of a hot replica is elapsed time, which includes stolen time.
+    capacity.hot_cores.limit += kHotThreadUtilizationMax * (simulator_load->thread_count() != 0
+                                                                ? simulator_load->thread_count()
+                                                                : get_nominal_core_count(*load));
     capacity.has_established_arenas |= simulator_load->is_established();
     capacity.replica_count += load->replica_count();
     congestion_durations_ms.push_back(simulator_load->congestion_duration_ms());

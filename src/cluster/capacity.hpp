@@ -31,7 +31,7 @@ struct Capacity {
   Budget cores;
   /// The threads that step hot replicas. Those replicas count in `cores` too.
   Budget hot_cores;
-  /// Unlimited unless every simulator has a memory limit.
+  /// Unlimited unless every simulator reports a memory limit.
   Budget memory_mib{.limit = std::numeric_limits<double>::infinity()};
   /// True while memory or the sequencer's own thread admits no arena.
   bool is_closed = false;
@@ -42,8 +42,8 @@ struct Capacity {
   uint64_t replica_count = 0;
 };
 
-/// Counts shared cores once, and leaves room for two replicas of every arena after the loss of any
-/// zone. See journal/admission.md.
+/// Counts shared cores and memory once, and leaves room for two replicas of every arena after the
+/// loss of any zone. See journal/admission.md.
 [[nodiscard]] Capacity compute_capacity(std::span<const LoadedNode> nodes);
 
 }  // namespace tickarena

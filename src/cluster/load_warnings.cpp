@@ -21,6 +21,11 @@ void add_node_warnings(const pb::NodeEntry& node, std::vector<std::string>& warn
     warnings.push_back(
         fmt::format("node_id={} is evicted for reason={}, so its peers take its work", node_id,
                     get_reason_name(node.eviction().reason())));
+  } else if (is_noisy(&node)) {
+    warnings.push_back(
+        fmt::format("node_id={} is noisy: it stalled or lost packets more than its peers in the "
+                    "last 10 minutes",
+                    node_id));
   }
   if (load.slow_sync_share() > kWarningLateShare) {
     warnings.push_back(

@@ -1,5 +1,7 @@
 #include "cluster/process_load_meter.hpp"
 
+#include "cluster/resource_limits.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -32,8 +34,13 @@ void ProcessLoadMeter::measure_load(Instant now, pb::NodeLoad& load) {
   load.set_cpu_set_id(usage.cpu_set_id);
   load.set_main_loop_utilization(main_loop_utilization_);
   load.set_throttled_core_count(usage.throttled_core_count);
+  if (role_ == pb::NODE_ROLE_SIMULATOR) {
+    load.set_stolen_core_count(static_cast<float>(get_nominal_core_count(load)) *
+                               stolen_time_meter_.measure_stolen_share(environment_));
+  }
   load.set_memory_utilization(usage.memory_utilization);
   load.set_memory_limit_mib(usage.memory_limit_mib);
+  load.set_memory_group_id(usage.memory_group_id);
   load.set_late_tick_share(tick_lateness_.get_late_share());
   load.set_slow_sync_share(sync_lateness_.get_late_share());
 }

@@ -5,6 +5,7 @@
 #include "base/environment.hpp"
 #include "cluster/cpu_usage_window.hpp"
 #include "cluster/lateness.hpp"
+#include "cluster/stolen_time_meter.hpp"
 #include "proto/cluster.pb.h"
 
 namespace tickarena {
@@ -26,6 +27,7 @@ class ProcessLoadMeter {
   Duration last_cpu_time_ = environment_.get_process_usage().cpu_time;
   float busy_core_count_ = 0;
   CpuUsageWindow cpu_usage_window_;
+  StolenTimeMeter stolen_time_meter_;
   /// Empty before the first report, because the constructor may run on another thread.
   std::optional<Duration> last_thread_cpu_time_;
   float main_loop_utilization_ = 0;

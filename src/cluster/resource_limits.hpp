@@ -14,8 +14,13 @@ inline constexpr float kCpuSetUtilizationMax = 0.85F;
 [[nodiscard]] float get_live_core_count(pb::NodeRole role, const pb::NodeLoad& load);
 
 /// Returns the cores that a node's affinity mask and CPU quota allow.
-[[nodiscard]] inline double get_usable_core_count(const pb::NodeLoad& load) {
+[[nodiscard]] inline double get_nominal_core_count(const pb::NodeLoad& load) {
   return static_cast<double>(load.core_count()) - load.throttled_core_count();
+}
+
+/// Returns the part of them that the hypervisor leaves.
+[[nodiscard]] inline double get_usable_core_count(const pb::NodeLoad& load) {
+  return get_nominal_core_count(load) - load.stolen_core_count();
 }
 
 /// Fails with kOverloaded if half of the simulators or sequencers in service run on cores that the

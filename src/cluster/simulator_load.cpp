@@ -1,6 +1,7 @@
 #include "cluster/simulator_load.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/resource_limits.hpp"
 
@@ -36,7 +37,8 @@ Result<void> check_simulator_capacity(const pb::ClusterMap& map) {
     return make_error(ErrorCode::kOverloaded,
                       "the cluster is at capacity: running arenas use {:.1f} of {:g} simulator "
                       "cores, and further ones start only below {:.0f}%",
-                      used_core_count, core_count, 100 * kSimulatorUtilizationMax);
+                      used_core_count, std::round(10 * core_count) / 10,
+                      100 * kSimulatorUtilizationMax);
   }
   TICKARENA_RETURN_IF_ERROR(check_shared_core_capacity(map));
   return check_memory_capacity(map);

@@ -32,7 +32,9 @@ HostTimes read_host_times() {
     file >> time;
   }
   const auto [user, nice, system, idle, io_wait, irq, soft_irq, steal] = times;
-  return {.busy_time = user + nice + system + irq + soft_irq + steal, .stolen_time = steal};
+  return {.busy_time = user + nice + system + irq + soft_irq + steal,
+          .stolen_time = steal,
+          .idle_time = idle + io_wait};
 }
 
 SegmentCounts read_segment_counts(int socket) {

@@ -19,7 +19,10 @@
 namespace tickarena {
 namespace {
 
-uint64_t hash_cpu_set(const cpu_set_t& cores) {
+/// Makes `resource`, which identifies something on this host, unique among hosts. Returns 0 if the
+/// host has no boot id.
+template <typename Resource>
+uint64_t hash_host_resource(const Resource& resource) {
   static const uint64_t kHostHash = [] {
     std::string boot_id;
     std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
@@ -27,13 +30,13 @@ uint64_t hash_cpu_set(const cpu_set_t& cores) {
   }();
   return kHostHash == 0
              ? 0
-             : hash_bytes({reinterpret_cast<const char*>(&cores), sizeof(cores)}, kHostHash);
+             : hash_bytes({reinterpret_cast<const char*>(&resource), sizeof(resource)}, kHostHash);
 }
 
 }  // namespace
 
 ProcessUsage measure_process_usage() {
-  static const ControlGroup kControlGroup("/proc/self/cgroup", "/sys/fs/cgroup");
+  static const ControlGroup kControlGroup("/proc/self/cgroup", "/sys/fs/cgroup", "/proc/meminfo");
   cpu_set_t cores{};
   sched_getaffinity(getpid(), sizeof(cores), &cores);
   const double core_count =
@@ -52,8 +55,11 @@ ProcessUsage measure_process_usage() {
       .thread_cpu_time = std::chrono::seconds(thread_time.tv_sec) + Duration(thread_time.tv_nsec),
       .throttled_core_count = static_cast<float>(std::ceil(core_count) - core_count),
       .memory_utilization = static_cast<float>(kControlGroup.measure_memory_utilization()),
-      .cpu_set_id = core_count < CPU_COUNT(&cores) ? 0 : hash_cpu_set(cores),
-      .memory_limit_mib = kControlGroup.get_memory_limit_mib()};
+      .cpu_set_id = core_count < CPU_COUNT(&cores)
+                        ? hash_host_resource(kControlGroup.get_cpu_group_id())
+                        : hash_host_resource(cores),
+      .memory_limit_mib = kControlGroup.get_memory_limit_mib(),
+      .memory_group_id = hash_host_resource(kControlGroup.get_memory_group_id())};
 }
 
 void use_hard_open_file_limit() {

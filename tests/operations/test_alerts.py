@@ -66,6 +66,7 @@ FAULTS = {
     "ArenasPaused": {'tickarena_partitions_without_leader{instance="gateway"}': make_gauge(0, 1)},
     "RecoveryBlocked": {'tickarena_recovery_blocked{missing_node_id="3"}': make_gauge(0, 1)},
     "NodeEvicted": {'tickarena_evicted{reason="stolen_cpu"}': make_gauge(0, 1)},
+    "NodeNoisy": {"tickarena_noisy": make_gauge(0, 1)},
     "NoClusterMap": {"tickarena_partitions": make_gauge(12, 0)},
     "NoGateway": {GATEWAY: make_gauge(301, "stale")},
     "NoRouter": {ROUTER: make_gauge(201, "stale")},

@@ -20,6 +20,7 @@ class SimulatedEnvironment final : public Environment {
   [[nodiscard]] std::chrono::sys_seconds get_wall_time() const override;
   uint64_t generate_random() override;
   [[nodiscard]] ProcessUsage get_process_usage() const override;
+  [[nodiscard]] HostTimes get_host_times() const override { return host_times_; }
   void add_poller(Poller& poller) override;
   Result<void> listen(const std::string& address, const StreamOptions& options,
                       StreamHandler& handler) override;
@@ -39,6 +40,7 @@ class SimulatedEnvironment final : public Environment {
   Metrics& get_metrics() override { return metrics_; }
 
   void set_process_usage(const ProcessUsage& usage) { process_usage_ = usage; }
+  void set_host_times(const HostTimes& times) { host_times_ = times; }
   void post_after(Duration delay, Task task);
   void request_poll();
   [[nodiscard]] const std::string& get_host() const;
@@ -51,6 +53,7 @@ class SimulatedEnvironment final : public Environment {
   std::vector<Poller*> pollers_;
   Metrics metrics_;
   ProcessUsage process_usage_{.core_count = 2, .cpu_time = 0s, .open_file_limit = 20'000};
+  HostTimes host_times_;
   bool is_poll_requested_ = false;
   /// The earliest scheduled timer event.
   Instant timer_deadline_ = kNever;

@@ -74,6 +74,8 @@ void write_eviction_metrics(const ClusterClient& cluster, MetricWriter& writer) 
                       {"reason", get_reason_name(static_cast<pb::EvictionReason>(reason))}},
                      node != nullptr && node->eviction().reason() == reason);
   }
+  writer.add_gauge({"noisy", "1 for 10 minutes after the node stalled more than its peers."},
+                   node != nullptr && node->eviction().is_noisy());
 }
 
 void write_router_metrics(const pb::NodeLoad& load, MetricWriter& writer) {

@@ -44,6 +44,10 @@ constexpr float kSharedCoreMeanWeight = 0.25F;
 /// At the limit of noisy nodes, one replaces another with this multiple of its mean stall share.
 constexpr float kNoisyReplacementFactor = 3;
 
+Duration get_backoff(Duration duration_min, uint32_t relapse_count) {
+  return duration_min * (1 << std::min(relapse_count, kReturnDoublingsMax));
+}
+
 void end_eviction(NodeId node_id, pb::Eviction& eviction) {
   record_coverage("controller.eviction_ended");
   spdlog::info("node_id={} is no longer evicted", node_id);
@@ -186,7 +190,7 @@ bool OutlierDetector::update_role(const Nodes& nodes, bool evicts_for_stalls, Ro
   const size_t evicted_count_max = std::min((nodes.size() + 2) / 3, nodes.size() - 1);
   bool has_changed = evicted_count > evicted_count_max;
   for (; evicted_count > evicted_count_max; --evicted_count) {
-    end_oldest_eviction(nodes);
+    end_oldest_eviction(nodes, kNever);
   }
   const auto mean_weight =
       static_cast<float>(to_milliseconds(std::min(now - updated_at_, kExpiryCheckInterval)) /
@@ -236,8 +240,19 @@ bool OutlierDetector::update_role(const Nodes& nodes, bool evicts_for_stalls, Ro
     if (reason != pb::EVICTION_REASON_FLAPPING) {
       health.noisy_at = now;
     }
-    if (health.eviction.reason() == pb::EVICTION_REASON_NONE && evicted_count < evicted_count_max &&
-        (!has_stalls || evicts_for_stalls)) {
+    if (health.eviction.reason() != pb::EVICTION_REASON_NONE ||
+        (has_stalls && !evicts_for_stalls)) {
+      continue;
+    }
+    // A lasting outlier need not wait for the backoff of a node that has recovered. Its own wait
+    // doubles with each relapse, so that two nodes cannot keep displacing each other.
+    if (evicted_count == evicted_count_max &&
+        now - std::min(health.outlier_since, health.stalling_since) >=
+            get_backoff(kBurstDurationMax, health.eviction.count()) &&
+        end_oldest_eviction(nodes, now - kReturnDelayMin)) {
+      --evicted_count;
+    }
+    if (evicted_count < evicted_count_max) {
       ++evicted_count;
       has_changed = true;
       health.eviction.set_reason(has_stalls && is_cpu_stolen ? pb::EVICTION_REASON_STOLEN_CPU
@@ -307,7 +322,7 @@ bool OutlierDetector::update_noisy_nodes(const Nodes& nodes, RoleHistory& histor
   return false;
 }
 
-void OutlierDetector::end_oldest_eviction(const Nodes& nodes) {
+bool OutlierDetector::end_oldest_eviction(const Nodes& nodes, Instant impaired_at_max) {
   auto oldest = nodes_.end();
   Instant time = kNever;
   for (const pb::NodeEntry* node : nodes) {
@@ -318,9 +333,11 @@ void OutlierDetector::end_oldest_eviction(const Nodes& nodes) {
       time = entry->second.impaired_at;
     }
   }
-  if (oldest != nodes_.end()) {
-    end_eviction(oldest->first, oldest->second.eviction);
+  if (oldest == nodes_.end() || time > impaired_at_max) {
+    return false;
   }
+  end_eviction(oldest->first, oldest->second.eviction);
+  return true;
 }
 
 bool OutlierDetector::expire_evictions(Instant now) {
@@ -328,8 +345,7 @@ bool OutlierDetector::expire_evictions(Instant now) {
   for (auto& [node_id, health] : nodes_) {
     pb::Eviction& eviction = health.eviction;
     if (eviction.reason() != pb::EVICTION_REASON_NONE &&
-        health.impaired_at <=
-            now - kReturnDelayMin * (1 << std::min(eviction.count() - 1, kReturnDoublingsMax))) {
+        health.impaired_at <= now - get_backoff(kReturnDelayMin, eviction.count() - 1)) {
       end_eviction(node_id, eviction);
       has_changed = true;
     } else if (eviction.count() > 0 && health.impaired_at <= now - kRelapseWindow) {

@@ -71,8 +71,9 @@ class OutlierDetector {
   /// Follows the series of stalls of `health`, and records it in `history` if it was short.
   static void track_stalls(NodeHealth& health, bool is_outlier, float stall_share,
                            RoleHistory& history, Instant now);
-  /// Ends the eviction among `nodes` whose symptoms are oldest.
-  void end_oldest_eviction(const Nodes& nodes);
+  /// Ends the eviction among `nodes` whose symptoms are oldest, unless they are newer than
+  /// `impaired_at_max`. Returns true if it has ended one.
+  bool end_oldest_eviction(const Nodes& nodes, Instant impaired_at_max);
   bool expire_evictions(Instant now);
   [[nodiscard]] Symptoms get_symptoms(const pb::NodeEntry& node, Instant now) const;
   [[nodiscard]] static pb::EvictionReason find_reason(const Symptoms& symptoms,

@@ -36,19 +36,44 @@ class OverloadFaults(Faults):
         cluster = self.cluster
         return cluster.sequencers, cluster.simulators, cluster.routers, cluster.gateways
 
-    async def list_evicted_nodes(self):
+    async def fetch_warning_node_ids(self, pattern):
         warnings = (await self.api.fetch_json("GET", "/v1/cluster"))["warnings"]
-        node_ids = {int(id) for id in re.findall(r"node_id=(\d+) is evicted", str(warnings))}
-        for role in self.list_roles():
-            is_excessive = len(node_ids.intersection(role)) > math.ceil(len(role) / 3)
-            self.record.add_expectation("eviction", f"too many: {node_ids}", False, is_excessive)
+        return {int(id) for id in re.findall(rf"node_id=(\d+) is {pattern}", str(warnings))}
+
+    def exceeds_third_of_a_role(self, node_ids):
+        roles = self.list_roles()
+        return any(len(node_ids.intersection(role)) > math.ceil(len(role) / 3) for role in roles)
+
+    async def list_evicted_nodes(self):
+        node_ids = await self.fetch_warning_node_ids("evicted")
+        is_excessive = self.exceeds_third_of_a_role(node_ids)
+        self.record.add_expectation("eviction", f"too many: {node_ids}", False, is_excessive)
+        stalling_ids = await self.fetch_warning_node_ids("evicted for reason=(?:stalls|stolen_cpu)")
+        simulator_ids = sorted(stalling_ids.intersection(self.cluster.simulators))
+        self.record.add_expectation("eviction", "simulators evicted for stalls", [], simulator_ids)
         return node_ids
 
-    async def wait_for_eviction(self, node_ids):
+    async def list_noisy_nodes(self):
+        """A marked node that returns exceeds the limit until the controller's next comparison."""
+        node_ids = set()
+
+        async def find_excessive_marks():
+            nonlocal node_ids
+            node_ids = await self.fetch_warning_node_ids("noisy")
+            return sorted(node_ids) if self.exceeds_third_of_a_role(node_ids) else None
+
+        await self.observer.wait_until_resolved("eviction", "limit on marks", find_excessive_marks)
+        return node_ids
+
+    async def wait_for_warnings(self, node_ids, is_stalling=True):
+        """Waits until `node_ids` are evicted or, if they are stalling simulators, noisy."""
+        expects_marks = is_stalling and node_ids[0] in self.cluster.simulators
         deadline = time.monotonic() + EVICTION_WAIT_S
         while time.monotonic() < deadline:
-            if (await self.list_evicted_nodes()).issuperset(node_ids):
-                self.record.event_counts[f"eviction in {self.observer.fault_name}"] += 1
+            evicted_ids, noisy_ids = await self.list_evicted_nodes(), await self.list_noisy_nodes()
+            if (noisy_ids if expects_marks else evicted_ids).issuperset(node_ids):
+                event = "noisy mark" if expects_marks else "eviction"
+                self.record.event_counts[f"{event} in {self.observer.fault_name}"] += 1
                 return
             await asyncio.sleep(0.1)
 
@@ -77,16 +102,16 @@ class OverloadFaults(Faults):
         """A peer dies while it takes the work, so the slow node is needed after all."""
         node_ids = self.select_nodes(role)
         async with self.stall_nodes(node_ids):
-            await self.wait_for_eviction(node_ids)
+            await self.wait_for_warnings(node_ids)
             await self.sleep_randomly(0.3)
             self.kill_peer(node_ids[0])
             await self.observer.wait_for_progress()
 
     async def slow_role(self, role):
-        """Two of three nodes are slow, of which one at most may be evicted."""
+        """Two of three nodes are slow, of which one at most may be evicted or noisy."""
         node_ids = self.random.sample(getattr(self.cluster, role), 2)
         async with self.stall_nodes(node_ids):
-            await self.wait_for_eviction(node_ids)
+            await self.wait_for_warnings(node_ids)
             await self.observer.wait_for_progress()
 
     async def flap_node(self, role):
@@ -96,7 +121,7 @@ class OverloadFaults(Faults):
             await asyncio.sleep(1.2)
             self.cluster.heal_faults()
             await asyncio.sleep(0.6)
-        await self.wait_for_eviction(node_ids)
+        await self.wait_for_warnings(node_ids, is_stalling=False)
         self.kill_peer(node_ids[0])
         await self.observer.wait_for_progress()
 

@@ -1,6 +1,5 @@
 #include "cluster/capacity.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/congestion_meter.hpp"
@@ -14,6 +13,7 @@ class ClusterCapacity : public testing::Test {
                           pb::NodeRole role = pb::NODE_ROLE_SIMULATOR) {
     pb::NodeEntry& node = *map.add_nodes();
     node.set_is_alive(true);
+    node.mutable_description()->set_node_id(map.nodes_size());
     node.mutable_description()->set_role(role);
     node.mutable_description()->set_zone(zone);
     node.mutable_load()->set_core_count(8);
@@ -71,17 +71,26 @@ TEST_F(ClusterCapacity, ReservationsAddToTheMeasuredCoresAndMemory) {
   EXPECT_NEAR(compute_capacity(nodes).memory_mib.get_headroom(), 5, 0.01);
 }
 
-/// A known issue: a load report does not identify its control group.
 TEST_F(ClusterCapacity, MemoryOfASharedControlGroupCountsOnce) {
-  const pb::SimulatorLoad report;
-  for (int index = 0; index < 3; ++index) {
+  pb::SimulatorLoad report;
+  report.set_reserved_memory_mib(1);
+  // A node of an earlier release reports no group.
+  for (const uint64_t group_id : {700, 700, 700, 800, 0, 0}) {
     pb::NodeLoad& load = *add_node("a", 1).mutable_load();
     load.set_memory_limit_mib(100);
-    load.set_memory_utilization(0.5);
+    load.set_memory_utilization(nodes.size() == 2 ? 0.6F : 0.5F);
+    load.set_memory_group_id(group_id);
     nodes.back().simulator_load = &report;
   }
-  const double headroom_mib = compute_capacity(nodes).memory_mib.get_headroom();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(headroom_mib, 85 - 50, 0.01), "headroom_mib");
+  const Budget memory_mib = compute_capacity(nodes).memory_mib;
+  EXPECT_NEAR(memory_mib.limit, 4 * 85, 0.01);
+  EXPECT_NEAR(memory_mib.reserved, 60 + 3 * 50 + 6, 0.01);
+}
+
+TEST_F(ClusterCapacity, StolenCoresLowerTheLimitOnCoresButNotOnThreads) {
+  add_node("a", 1).mutable_load()->set_stolen_core_count(2);
+  EXPECT_NEAR(compute_capacity(nodes).cores.limit, 0.75 * 6, 0.01);
+  EXPECT_NEAR(compute_capacity(nodes).hot_cores.limit, 0.85 * 8, 0.01);
 }
 
 TEST(Congestion, CountsOnlyTheWaitOfMostJobsForEachOfTheirTicks) {

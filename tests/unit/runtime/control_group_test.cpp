@@ -20,7 +20,8 @@ class ControlGroups : public testing::Test {
 
   ControlGroup load_group(const std::string& membership) {
     write_file("membership", membership);
-    return {directory_.get_path() + "/membership", directory_.get_path()};
+    return {directory_.get_path() + "/membership", directory_.get_path(),
+            directory_.get_path() + "/meminfo"};
   }
 
  private:
@@ -48,6 +49,36 @@ TEST_F(ControlGroups, ContainerWithVersion1HasItsLimitsAtTheMountPoint) {
   const ControlGroup group = load_group("4:memory:/container/a\n1:cpu,cpuacct:/container/a");
   EXPECT_EQ(group.get_cpu_quota(), 0.5);
   EXPECT_EQ(group.measure_memory_utilization(), 0.75);
+}
+
+TEST_F(ControlGroups, ProcessesHaveTheIdsOfTheGroupsThatLimitThem) {
+  write_file("shared/cpu.max", "200000 100000");
+  write_file("shared/memory.max", "4000");
+  write_file("shared/a/cpu.max", "200000 100000");
+  write_file("shared/a/memory.max", "4000");
+  write_file("shared/b/memory.max", "1000");
+  write_file("shared/c/cpu.max", "100000 100000");
+  const ControlGroup first = load_group("0::/shared/a");
+  const ControlGroup second = load_group("0::/shared/b");
+  const ControlGroup third = load_group("0::/shared/c");
+  EXPECT_EQ(first.get_cpu_group_id(), second.get_cpu_group_id());
+  EXPECT_NE(first.get_cpu_group_id(), third.get_cpu_group_id());
+  EXPECT_EQ(first.get_memory_group_id(), third.get_memory_group_id());
+  EXPECT_NE(first.get_memory_group_id(), second.get_memory_group_id());
+}
+
+TEST_F(ControlGroups, MemoryOfTheHostAppliesWithoutALowerLimit) {
+  write_file("meminfo",
+             "MemTotal:  4096 kB\nCached: 2048 kB\nHugePages_Total: 0\nAnonPages: 1024 kB");
+  write_file("large/memory.max", "8388608");
+  write_file("small/memory.max", "2097152");
+  for (const char* membership : {"0::/", "0::/large"}) {
+    const ControlGroup group = load_group(membership);
+    EXPECT_EQ(group.get_memory_limit_mib(), 4);
+    EXPECT_EQ(group.get_memory_group_id(), 0);
+    EXPECT_EQ(group.measure_memory_utilization(), 0.25);
+  }
+  EXPECT_EQ(load_group("0::/small").get_memory_limit_mib(), 2);
 }
 
 TEST_F(ControlGroups, UnlimitedValuesAreIgnored) {

@@ -16,6 +16,7 @@ pb::NodeLoad make_idle_load(const pb::NodeLoad& load) {
   idle_load.set_throttled_core_count(load.throttled_core_count());
   idle_load.set_cpu_set_id(load.cpu_set_id());
   idle_load.set_memory_limit_mib(load.memory_limit_mib());
+  idle_load.set_memory_group_id(load.memory_group_id());
   return idle_load;
 }
 

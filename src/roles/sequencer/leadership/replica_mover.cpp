@@ -39,7 +39,7 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
   });
   const bool is_drain = source != replicas.end();
   if (now < next_move_time_ ||
-      (!is_drain && (move_second_noisy_replica(plan, now) || now < next_balance_time_))) {
+      (!is_drain && (move_noisy_replica(plan, now) || now < next_balance_time_))) {
     return;
   }
   const auto is_unreachable = [&](const MonitoredReplica& replica) {
@@ -77,13 +77,18 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
   }
 }
 
-bool ReplicaMover::move_second_noisy_replica(ReplicaSetPlan& plan, Instant now) {
+bool ReplicaMover::move_noisy_replica(ReplicaSetPlan& plan, Instant now) {
   const std::span<const MonitoredReplica> replicas = monitor_.get_replicas();
   SimulatorDirectory& simulators = node_.simulators;
   const auto is_noisy = [&](const MonitoredReplica& replica) {
     return simulators.is_noisy(replica.node_id);
   };
-  if (std::ranges::count_if(replicas, is_noisy) < 2 || !simulators.has_move_slot()) {
+  const auto is_unreliable = [&](const MonitoredReplica& replica) {
+    return simulators.is_unreliable(replica.node_id);
+  };
+  const auto noisy_count = std::ranges::count_if(replicas, is_noisy);
+  if ((noisy_count < 2 && std::ranges::none_of(replicas, is_unreliable)) ||
+      !simulators.has_move_slot()) {
     return false;
   }
   next_move_time_ = now + kMoveSpacing;
@@ -91,7 +96,7 @@ bool ReplicaMover::move_second_noisy_replica(ReplicaSetPlan& plan, Instant now) 
   const size_t first_index = mix_bits(arena_id_.value) + ++balance_round_;
   for (size_t offset = 0; offset < replicas.size(); ++offset) {
     const MonitoredReplica& source = replicas[(first_index + offset) % replicas.size()];
-    if (!is_noisy(source)) {
+    if (!is_unreliable(source) && (noisy_count < 2 || !is_noisy(source))) {
       continue;
     }
     std::vector<NodeId> other_ids = plan.node_ids;

@@ -4,7 +4,7 @@
 
 namespace tickarena {
 
-/// Moves one arena's replicas for balance, off a draining simulator, or off a second noisy one.
+/// Moves one arena's replicas for balance, or off a draining, unreliable or second noisy simulator.
 ///
 /// A move adds a fourth replica as a learner. It counts only once it has caught up, and its
 /// predecessor leaves in the same change.
@@ -23,7 +23,7 @@ class ReplicaMover {
 
  private:
   /// Each returns true if it has started a move.
-  bool move_second_noisy_replica(ReplicaSetPlan& plan, Instant now);
+  bool move_noisy_replica(ReplicaSetPlan& plan, Instant now);
   bool add_learner(ReplicaSetPlan& plan, const MonitoredReplica& source, NodeId target_id,
                    bool is_urgent);
 

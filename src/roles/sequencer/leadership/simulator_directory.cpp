@@ -186,6 +186,12 @@ bool SimulatorDirectory::is_noisy(NodeId node_id) const {
   return tickarena::is_noisy(cluster_.find_node(node_id));
 }
 
+bool SimulatorDirectory::is_unreliable(NodeId node_id) const {
+  const pb::NodeEntry* node = cluster_.find_node(node_id);
+  return node != nullptr && (node->eviction().reason() == pb::EVICTION_REASON_PACKET_LOSS ||
+                             node->eviction().reason() == pb::EVICTION_REASON_FLAPPING);
+}
+
 bool SimulatorDirectory::adds_second_noisy_replica(const Simulator& simulator,
                                                    const Request& request) const {
   return is_noisy(simulator.node_id) &&

@@ -48,6 +48,9 @@ class SimulatorDirectory {
   [[nodiscard]] bool is_draining(NodeId node_id) const { return cluster_.is_draining(node_id); }
   /// Returns true if `node_id` is noisy or evicted. Two replicas elsewhere mask its stalls.
   [[nodiscard]] bool is_noisy(NodeId node_id) const;
+  /// Returns true if `node_id` is evicted for packet loss or flapping, which its load does not
+  /// cause.
+  [[nodiscard]] bool is_unreliable(NodeId node_id) const;
   /// Returns a simulator that is not noisy for the replica on `source_id`, if one has room and
   /// keeps the arena's zones.
   [[nodiscard]] std::optional<NodeId> find_quiet_target(const Request& request, NodeId source_id,

@@ -107,6 +107,43 @@ TEST_F(Eviction, SlowGatewayIsEvicted) {
   EXPECT_TRUE(has_eviction(gateway));
 }
 
+TEST_F(Eviction, WarningNamesAStallingSimulator) {
+  dst::SimulatedNode* simulator = test.cluster.select_nodes(NodeRole::kSimulator).at(1);
+  simulator->machine->start_throttling(35ms, 50ms);
+  test.simulation.run_for(2s);
+  EXPECT_THAT(find_load_warnings(get_cluster().get_map()),
+              testing::Contains(testing::StartsWith(
+                  fmt::format("node_id={} is noisy", simulator->config.node_id))));
+}
+
+TEST(UnreliableSimulators, ReplicasLeaveOneThatIsEvictedForLossOrFlapping) {
+  for (const pb::EvictionReason reason :
+       {pb::EVICTION_REASON_PACKET_LOSS, pb::EVICTION_REASON_FLAPPING}) {
+    SCOPED_TRACE(get_reason_name(reason));
+    ClassroomCluster test{1, {.simulator_count = 6}, 4};
+    test.simulation.run_for(1s);
+    const auto count_replicas = [&](const dst::SimulatedNode* node) {
+      return std::ranges::count_if(test.arena_ids, [&](ArenaId arena_id) {
+        return node->node->find_simulator()->find_replica_id(arena_id).has_value();
+      });
+    };
+    dst::SimulatedNode* host =
+        std::ranges::max(test.cluster.select_nodes(NodeRole::kSimulator), {}, count_replicas);
+    ASSERT_GT(count_replicas(host), 0);
+    if (reason == pb::EVICTION_REASON_PACKET_LOSS) {
+      test.simulation.get_network().set_loss(host->machine->get_host(), 0.05);
+    } else {
+      host->machine->start_throttling(250ms, 2s);
+    }
+    const ClusterClient& cluster = test.cluster.get_nodes()[0].node->get_cluster();
+    for (int step = 0; step < 120 && count_replicas(host) > 0; ++step) {
+      test.simulation.run_for(100ms);
+    }
+    EXPECT_EQ(cluster.find_node(host->config.node_id)->eviction().reason(), reason);
+    EXPECT_EQ(count_replicas(host), 0);
+  }
+}
+
 TEST(NoisySimulators, TwoSlowOnesOfSixShareNoArenaAndAThirdIsNotMarked) {
   ClassroomCluster test{1, {.simulator_count = 6}, 4};
   const auto simulators = test.cluster.select_nodes(NodeRole::kSimulator);

@@ -186,6 +186,32 @@ TEST_F(SeparateHostOutliers, FurtherOutlierDoesNotShortenAnEviction) {
   EXPECT_THAT(select_ids(is_evicted), ElementsAre(2));
 }
 
+TEST_F(SeparateHostOutliers, LastingOutlierDoesNotWaitForTheBackoffOfARecoveredNode) {
+  add_nodes(pb::NODE_ROLE_SEQUENCER, 3);
+  for (const Duration return_delay : {5s, 10s, 20s, 40s}) {
+    report_slow_node(3s, 1);
+    report_slow_node(return_delay + 1s, 0);
+  }
+  report_slow_node(3s, 1);
+  report_slow_node(10s, 0);
+  report_slow_node(1s, 2);
+  EXPECT_THAT(select_ids(is_evicted), ElementsAre(1));
+  report_slow_node(2s, 2);
+  EXPECT_THAT(select_ids(is_evicted), ElementsAre(2));
+}
+
+TEST_F(SeparateHostOutliers, TwoNodesThatStallUnlessEvictedDisplaceEachOtherEverMoreRarely) {
+  add_nodes(pb::NODE_ROLE_SEQUENCER, 3);
+  const StallShares get_share = [&](uint32_t node_id) {
+    const uint32_t slow_id = is_evicted(&map.nodes(0)) ? 2 : 1;
+    return node_id == slow_id ? kSlowShare : 0;
+  };
+  report_for(10min, get_share);
+  eviction_count = 0;
+  report_for(10min, get_share);
+  EXPECT_LE(eviction_count, 5);
+}
+
 TEST_F(SeparateHostOutliers, UnevenRandomStallsSettleWithTheNoisiestNodesMarked) {
   add_nodes(pb::NODE_ROLE_SEQUENCER, 25);
   Random random(1);
