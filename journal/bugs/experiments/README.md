@@ -20,6 +20,7 @@ Saves, exports, imports, forks and retention.
 - [A repeated fork made a second arena after a restore changed its source's id](bug-fork-after-changed-source-id.md)
 - [A fork returned another arena's fork, and a repeated one needed simulators](bug-fork-of-another-copy.md)
 - [A fork with a key returned the fork of another experiment](bug-fork-of-reused-experiment-id.md)
+- [The fork of a waiting arena lacked an acknowledged action](bug-fork-of-waiting-arena-omits-action.md)
 - [A fork or export omitted the last commands](bug-fork-omits-last-action.md)
 - [An import took its engine version from the file's header](bug-import-trusts-header-engine-version.md)
 - [A save that was repeated while the first was in progress got `conflict`](bug-overlapping-save-retry-conflicts.md)

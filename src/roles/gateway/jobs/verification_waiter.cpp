@@ -16,7 +16,8 @@ Tick get_current_tick(const pb::ArenaDescription& arena) {
     return {arena.verified_tick()};
   }
   if (arena.state() == pb::ARENA_STATE_HIBERNATED ||
-      (arena.state() == pb::ARENA_STATE_WAITING && arena.replicas().empty())) {
+      (arena.state() == pb::ARENA_STATE_WAITING && arena.replicas().empty() &&
+       !arena.has_scheduled_next_tick())) {
     // Exceeds verified_tick in an arena that release 0.1.0 or 0.2.0 restored and archived.
     return {arena.committed_tick()};
   }

@@ -630,6 +630,9 @@ void ArenaService::describe_arena(const pb::ArenaRecord& arena, const PartitionS
   *description.mutable_lost_blobs() =
       describe_lost_blobs(context_.state, context_.blobs, ArenaId{arena.arena_id()});
   *description.mutable_fences() = arena.fences();
+  description.set_has_scheduled_next_tick(!arena.scheduled_ticks().empty() &&
+                                          arena.scheduled_ticks(0).tick() ==
+                                              description.committed_tick() + 1);
   if (const auto live = live_arenas_.find({arena.arena_id()}); live != live_arenas_.end()) {
     description.set_state(live->second.get_state());
     description.set_open_session_count(live->second.get_sessions().get_connection_count());

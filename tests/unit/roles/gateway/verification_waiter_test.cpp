@@ -24,5 +24,13 @@ TEST(CurrentTick, IsTheCommittedOneWhileTheArenaWaitsWithoutReplicas) {
   EXPECT_EQ(get_current_tick(arena), Tick{100});
 }
 
+TEST(CurrentTick, IncludesTheActionThatAWaitingArenaHasAcknowledged) {
+  pb::ArenaDescription arena;
+  arena.set_committed_tick(99);
+  arena.set_state(pb::ARENA_STATE_WAITING);
+  arena.set_has_scheduled_next_tick(true);
+  EXPECT_EQ(get_current_tick(arena), Tick{100});
+}
+
 }  // namespace
 }  // namespace tickarena

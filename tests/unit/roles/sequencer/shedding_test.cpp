@@ -56,6 +56,19 @@ TEST_F(Shedding, ArenaHibernatesWhenItsClassLeaves) {
   EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
 }
 
+TEST_F(Shedding, DescriptionShowsAnActionThatWaitsWithItsArena) {
+  overload_simulators();
+  simulation.run_for(1s);
+  EXPECT_FALSE(inspect_arena().has_scheduled_next_tick());
+  pb::ArenaRequest request;
+  request.mutable_change_access()->set_arena_id(arena_id.value);
+  request.mutable_change_access()->mutable_change()->set_command("action");
+  ASSERT_EQ(call_leader(request).error_code(), 0);
+  simulation.run_for(1s);
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_WAITING);
+  EXPECT_TRUE(inspect_arena().has_scheduled_next_tick());
+}
+
 TEST_F(Shedding, ScheduledCommandRunsFirstAndTheArenaResumesOnceItFits) {
   const auto& handle = open_session({});
   const uint64_t target_tick = inspect_arena().committed_tick() + 110;
