@@ -25,6 +25,7 @@ HTTP requests, commands and the cluster map. The [owner directory](../../owner-d
 - [`DELETE ?version=1` deleted all versions of a program](bug-deletion-ignores-version.md)
 - [A failed claim lists a student twice](bug-failed-claim-adds-participant.md)
 - [At 4 MiB of programs, a whole class could not save](bug-full-arena-refuses-saves.md)
+- [One student could stop a class from saving programs](bug-identities-fill-program-store.md)
 - [A score that a fork had inherited could not be corrected](bug-inherited-score-not-correctable.md)
 - [A command for the next tick did not come first in it](bug-next-tick-command-not-first.md)
 - [The outdated entry of a deleted arena replaced its latest one](bug-outdated-entry-beside-retired-one.md)

@@ -192,9 +192,10 @@ bool continues_rounds(const pb::ParticipantPrograms& stored, const pb::Participa
   return true;
 }
 
-bool continues_programs(const pb::ProgramStore& stored, const pb::ProgramStore& current,
+bool continues_programs(const pb::ProgramStore& stored, const pb::ArenaRecord& current_arena,
                         uint64_t revision) {
   using Owner = pb::ParticipantPrograms;
+  const pb::ProgramStore& current = current_arena.programs();
   std::map<uint32_t, std::pair<Owner, Owner>> owners;
   for (const Bytes& entry : stored.participants()) {
     const Owner owner = parse_participant_programs(entry);
@@ -215,7 +216,9 @@ bool continues_programs(const pb::ProgramStore& stored, const pb::ProgramStore& 
                                    &pb::Program::program_id, continues_program) &&
            (later.deletion_revision() > revision ||
             std::ranges::all_of(earlier.programs(), is_kept)) &&
-           continues_rounds(earlier, later, current.expired_round()) &&
+           // A full arena drops the inputs of removed students.
+           ((later.rounds().empty() && is_removed_participant(current_arena, entry.first)) ||
+            continues_rounds(earlier, later, current.expired_round())) &&
            is_equal_except(earlier, later,
                            {Owner::kParticipantIdFieldNumber, Owner::kProgramsFieldNumber,
                             Owner::kDeletionRevisionFieldNumber, Owner::kRoundsFieldNumber});
@@ -279,7 +282,7 @@ bool has_earlier_records(const pb::ArenaRecord& stored, const pb::ArenaRecord& c
          continues_properties(stored.properties(), current.properties()) &&
          continues_engine_upgrades(stored, current) &&
          continues_access(stored.access(), current.access(), get_revision(stored)) &&
-         continues_programs(stored.programs(), current.programs(), get_revision(stored)) &&
+         continues_programs(stored.programs(), current, get_revision(stored)) &&
          std::ranges::mismatch(stored.participants(), current.participants(), continues_participant)
                  .in1 == stored.participants().end() &&
          has_equal_remaining_fields(stored, current);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <queue>
 #include <tuple>
+#include <utility>
 
 #include "history/records/program_store.hpp"
 
@@ -48,7 +49,31 @@ std::vector<OldVersion> list_old_versions(const pb::ParticipantPrograms& owner) 
   return versions;
 }
 
+bool is_removed_entry(const pb::ArenaRecord& arena, int index) {
+  return is_removed_participant(arena, read_participant_id(arena.programs().participants(index)));
+}
+
+size_t measure_without_old_versions(pb::ParticipantPrograms owner) {
+  for (pb::Program& program : *owner.mutable_programs()) {
+    program.mutable_versions()->DeleteSubrange(0, program.versions_size() - 1);
+  }
+  return owner.ByteSizeLong();
+}
+
 }  // namespace
+
+bool is_removed_participant(const pb::ArenaRecord& arena, uint64_t participant_id) {
+  return participant_id != 0 && std::cmp_less_equal(participant_id, arena.participants_size()) &&
+         arena.participants(static_cast<int>(participant_id - 1)).is_removed();
+}
+
+size_t measure_inputs(const pb::ParticipantPrograms& owner) {
+  size_t byte_count = 0;
+  for (const pb::RoundInput& input : owner.rounds()) {
+    byte_count += get_field_size(input.ByteSizeLong());
+  }
+  return byte_count;
+}
 
 void drop_old_versions(pb::ParticipantPrograms& owner, size_t byte_count, uint32_t program_id,
                        bool keeps_runs) {
@@ -68,8 +93,11 @@ void drop_old_versions(pb::ParticipantPrograms& owner, size_t byte_count, uint32
   }
 }
 
-Result<void> ProgramEvictor::store_owner(pb::ProgramStore& store, pb::ParticipantPrograms owner,
-                                         bool has_format_3_rules) {
+Result<void> ProgramEvictor::store_owner(pb::ArenaRecord& arena, pb::ParticipantPrograms owner,
+                                         ProgramRules rules) {
+  pb::ProgramStore& store = *arena.mutable_programs();
+  const bool has_format_3_rules = rules == ProgramRules::kFormat3;
+  const bool has_reserves = rules == ProgramRules::kReserves;
   if (const size_t size = owner.ByteSizeLong(); size > kParticipantProgramBytesMax) {
     drop_old_versions(owner, size - kParticipantProgramBytesMax);
   }
@@ -92,10 +120,15 @@ Result<void> ProgramEvictor::store_owner(pb::ProgramStore& store, pb::Participan
     };
     size_t droppable_bytes = get_droppable_bytes(measure_old_versions(owner));
     for (int index = 0; index < store.participants_size(); ++index) {
-      droppable_bytes +=
-          index == owner_index ? 0 : get_droppable_bytes(get_old_versions(store, index));
+      if (index != owner_index) {
+        const OldVersions versions = get_old_versions(store, index);
+        droppable_bytes +=
+            get_droppable_bytes(versions) +
+            (has_reserves && is_removed_entry(arena, index) ? versions.input_bytes : 0);
+      }
     }
-    if (droppable_bytes < excess_bytes) {
+    if (droppable_bytes < excess_bytes &&
+        !(has_reserves && fits_reserve(store, owner_index, owner))) {
       return make_error(ErrorCode::kLimitExceeded,
                         "the programs of this arena would exceed {} compressed bytes",
                         kArenaProgramBytesMax);
@@ -103,13 +136,37 @@ Result<void> ProgramEvictor::store_owner(pb::ProgramStore& store, pb::Participan
   }
   write_entry(store, owner_index, owner);
   if (excess_bytes != 0) {
-    free_bytes(store, excess_bytes, has_format_3_rules);
+    if (const size_t freed_bytes = free_bytes(store, excess_bytes, has_format_3_rules);
+        has_reserves && freed_bytes < excess_bytes) {
+      drop_removed_inputs(arena, excess_bytes - freed_bytes);
+    }
   }
   return {};
 }
 
-void ProgramEvictor::free_bytes(pb::ProgramStore& store, size_t byte_count,
-                                bool has_format_3_rules) {
+bool ProgramEvictor::fits_reserve(const pb::ProgramStore& store, int index,
+                                  pb::ParticipantPrograms owner) {
+  const size_t byte_count = measure_without_old_versions(std::move(owner));
+  return (index < kReservedEntryCount && byte_count <= kReservedProgramBytes) ||
+         (index < store.participants_size() &&
+          byte_count <= measure_without_old_versions(parse_entry(store, index)));
+}
+
+void ProgramEvictor::drop_removed_inputs(pb::ArenaRecord& arena, size_t byte_count) {
+  pb::ProgramStore& store = *arena.mutable_programs();
+  size_t freed_bytes = 0;
+  for (int index = 0; index < store.participants_size() && freed_bytes < byte_count; ++index) {
+    if (is_removed_entry(arena, index) && get_old_versions(store, index).input_bytes != 0) {
+      pb::ParticipantPrograms owner = parse_entry(store, index);
+      freed_bytes += measure_inputs(owner);
+      owner.clear_rounds();
+      write_entry(store, index, owner);
+    }
+  }
+}
+
+size_t ProgramEvictor::free_bytes(pb::ProgramStore& store, size_t byte_count,
+                                  bool has_format_3_rules) {
   // Versions that never ran go first, and among equals those of whoever uses the most.
   std::priority_queue<std::tuple<bool, size_t, int>> entries;
   const auto add_entry = [&](int index) {
@@ -121,7 +178,8 @@ void ProgramEvictor::free_bytes(pb::ProgramStore& store, size_t byte_count,
   for (int index = 0; index < store.participants_size(); ++index) {
     add_entry(index);
   }
-  for (size_t freed_bytes = 0; freed_bytes < byte_count && !entries.empty();) {
+  size_t freed_bytes = 0;
+  while (freed_bytes < byte_count && !entries.empty()) {
     const auto [has_unused_versions, size, index] = entries.top();
     entries.pop();
     pb::ParticipantPrograms owner = parse_entry(store, index);
@@ -133,6 +191,7 @@ void ProgramEvictor::free_bytes(pb::ProgramStore& store, size_t byte_count,
     old_versions_[index] = measure_old_versions(owner);
     add_entry(index);
   }
+  return freed_bytes;
 }
 
 void ProgramEvictor::write_entry(pb::ProgramStore& store, int index,
@@ -146,7 +205,7 @@ void ProgramEvictor::write_entry(pb::ProgramStore& store, int index,
 
 ProgramEvictor::OldVersions ProgramEvictor::measure_old_versions(
     const pb::ParticipantPrograms& owner) {
-  OldVersions sizes;
+  OldVersions sizes{.input_bytes = measure_inputs(owner)};
   for (const OldVersion& version : list_old_versions(owner)) {
     (version.has_run ? sizes.run_bytes : sizes.unused_bytes) += version.size_bytes;
   }

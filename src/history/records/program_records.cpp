@@ -141,8 +141,9 @@ Result<void> add_run(const pb::ParticipantPrograms& owner, const pb::ProgramRun&
   return {};
 }
 
-Result<void> add_round_input(const pb::RoundInput& report, bool has_format_3_rules,
+Result<void> add_round_input(const pb::RoundInput& report, ProgramRules rules,
                              pb::ParticipantPrograms& owner) {
+  const bool has_format_3_rules = rules == ProgramRules::kFormat3;
   auto& rounds = *owner.mutable_rounds();
   const auto entry = std::ranges::find(rounds, report.round(), &pb::RoundInput::round);
   if (!has_format_3_rules && entry == rounds.end() && rounds.size() >= kRoundInputCountMax) {
@@ -158,6 +159,11 @@ Result<void> add_round_input(const pb::RoundInput& report, bool has_format_3_rul
   }
   if (has_format_3_rules) {
     rounds.DeleteSubrange(0, std::max<int>(0, rounds.size() - int{kRetainedRoundCount}));
+  }
+  if (rules == ProgramRules::kReserves && measure_inputs(owner) > kInputBytesMax) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the inputs of participant_id={} would exceed {} bytes",
+                      owner.participant_id(), kInputBytesMax);
   }
   return {};
 }
@@ -210,7 +216,7 @@ Result<void> delete_program(pb::ArenaRecord& arena, ProgramEvictor& evictor,
 /// Applies a save or a report.
 Result<pb::ProgramStore> change_own_entry(pb::ArenaRecord& arena, ProgramEvictor& evictor,
                                           const pb::AccessChange& access_change,
-                                          uint32_t expired_round, bool has_format_3_rules) {
+                                          uint32_t expired_round, ProgramRules rules) {
   const pb::ProgramChange& change = access_change.program_change();
   const uint32_t owner_id = find_program_owner_id(arena, change.subject());
   if (owner_id == 0) {
@@ -232,10 +238,10 @@ Result<pb::ProgramStore> change_own_entry(pb::ArenaRecord& arena, ProgramEvictor
     program_id = *saved_id;
     result.add_participants(summary.SerializeAsString());
   } else {
-    TICKARENA_RETURN_IF_ERROR(add_round_input(change.round_input(), has_format_3_rules, owner));
+    TICKARENA_RETURN_IF_ERROR(add_round_input(change.round_input(), rules, owner));
   }
+  TICKARENA_RETURN_IF_ERROR(evictor.store_owner(arena, std::move(owner), rules));
   pb::ProgramStore& store = *arena.mutable_programs();
-  TICKARENA_RETURN_IF_ERROR(evictor.store_owner(store, std::move(owner), has_format_3_rules));
   store.set_last_program_id(std::max(store.last_program_id(), program_id));
   return result;
 }
@@ -278,10 +284,14 @@ Result<pb::ParticipantPrograms> read_program(const pb::ParticipantPrograms& owne
 
 Result<pb::ProgramStore> change_programs(pb::ArenaRecord& arena, ProgramEvictor& evictor,
                                          const pb::AccessChange& change, uint32_t entry_version) {
-  const bool has_format_3_rules = entry_version <= 3;
+  ProgramRules rules = ProgramRules::kFormat3;
+  if (entry_version > 3) {
+    rules =
+        change.program_change().has_reserves() ? ProgramRules::kReserves : ProgramRules::kFormat4;
+  }
   const uint32_t played_round_count = change.program_change().played_round_count();
   const uint32_t expired_round =
-      has_format_3_rules
+      rules == ProgramRules::kFormat3
           ? 0
           : std::max(arena.programs().expired_round(),
                      played_round_count - std::min(played_round_count, kRetainedRoundCount));
@@ -290,7 +300,7 @@ Result<pb::ProgramStore> change_programs(pb::ArenaRecord& arena, ProgramEvictor&
           ? delete_program(arena, evictor, change.program_change(), expired_round).map([] {
               return pb::ProgramStore();
             })
-          : change_own_entry(arena, evictor, change, expired_round, has_format_3_rules);
+          : change_own_entry(arena, evictor, change, expired_round, rules);
   if (result && expired_round != 0) {
     arena.mutable_programs()->set_expired_round(expired_round);
   }

@@ -17,6 +17,8 @@ inline constexpr uint32_t kRetainedRoundCount = 32;
 /// Of one participant. A report of a further round is refused with kLimitExceeded until some
 /// expire.
 inline constexpr int kRoundInputCountMax = 2 * kRetainedRoundCount;
+/// Of one participant's inputs, so that a program of kProgramFrameBytesMax still fits.
+inline constexpr size_t kInputBytesMax = kParticipantProgramBytesMax / 2;
 
 /// Applies `change.program_change()` by the rules of the format `entry_version`. Returns the saved
 /// program with the saved version, without the frame; otherwise nothing. A save that would replace

@@ -37,6 +37,10 @@ pb::ParticipantPrograms parse_participant_programs(ByteView entry) {
   return owner;
 }
 
+uint64_t read_participant_id(ByteView entry) {
+  return read_id(entry);
+}
+
 std::optional<int> find_participant_entry(const pb::ProgramStore& store, uint32_t participant_id) {
   return find_entry(store, [&](ByteView entry) { return read_id(entry) == participant_id; });
 }

@@ -11,6 +11,8 @@ namespace tickarena {
 
 /// `entry` is an element of ProgramStore.participants.
 [[nodiscard]] pb::ParticipantPrograms parse_participant_programs(ByteView entry);
+/// Parses nothing else of `entry`.
+[[nodiscard]] uint64_t read_participant_id(ByteView entry);
 
 /// These return an index of ProgramStore.participants, and parse no entry.
 [[nodiscard]] std::optional<int> find_participant_entry(const pb::ProgramStore& store,

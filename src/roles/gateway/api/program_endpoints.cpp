@@ -198,6 +198,7 @@ Result<void> ProgramEndpoints::report_input(const CallPointer& call) {
 void ProgramEndpoints::submit_change(const CallPointer& call, pb::ProgramChange change) {
   change.set_subject(call->claims.subject);
   change.set_is_teacher(call->claims.role >= Role::kTeacher);
+  change.set_has_reserves(true);
   pb::AccessChange access_change;
   *access_change.mutable_program_change() = std::move(change);
   send_change(call, make_access_request(environment_, *call, std::move(access_change)));

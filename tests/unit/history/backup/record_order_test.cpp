@@ -172,6 +172,12 @@ TEST(RecordOrder, ExpiredAndReplacedInputsAreNotLost) {
   EXPECT_TRUE(is_continued(stored, make_record(runs + "runs {version: 5}}")));
 }
 
+TEST(RecordOrder, DroppedInputsOfARemovedStudentAreNotLost) {
+  const pb::ArenaRecord stored = make_record("rounds {round: 1}", " participants {}");
+  EXPECT_FALSE(is_continued(stored, make_record("", " participants {}")));
+  EXPECT_TRUE(is_continued(stored, make_record("", " participants {is_removed: true}")));
+}
+
 TEST(RecordOrder, OnlyALaterApprovalReplacesAWithdrawal) {
   const auto make_names = [](const std::string& fields) {
     return make_record("", "access {approved_names {entries {participant_id: 1 " + fields + "}}}");

@@ -28,6 +28,7 @@ class ProgramRecords : public testing::Test {
   Result<pb::ProgramStore> apply_change(int participant_id, pb::ProgramChange change,
                                         std::optional<uint64_t> base_revision = {}) {
     change.set_subject(std::to_string(participant_id));
+    change.set_has_reserves(has_reserves_);
     pb::AccessChange access_change;
     access_change.set_base_revision(base_revision.value_or(get_revision(arena_)));
     *access_change.mutable_program_change() = std::move(change);
@@ -129,6 +130,21 @@ class ProgramRecords : public testing::Test {
     }
   }
 
+  /// The copies stand for the requests of further identities, which have the next ids.
+  void copy_last_entry_until_full() {
+    auto& entries = *arena_.mutable_programs()->mutable_participants();
+    pb::ParticipantPrograms owner = parse_participant_programs(*entries.rbegin());
+    size_t byte_count = 0;
+    for (const Bytes& entry : entries) {
+      byte_count += entry.size();
+    }
+    while (byte_count < kArenaProgramBytesMax) {
+      owner.set_participant_id(owner.participant_id() + 1);
+      entries.Add(owner.SerializeAsString());
+      byte_count += entries.rbegin()->size();
+    }
+  }
+
   /// Reaches each limit: participants up to 4 are far more active than the others.
   void apply_random_change(Random& random) {
     const auto draw = [&](uint64_t count) {
@@ -160,6 +176,7 @@ class ProgramRecords : public testing::Test {
   pb::ArenaRecord arena_;
   ProgramEvictor evictor_;
   uint32_t entry_version_ = kPartitionFormatVersion;
+  bool has_reserves_ = true;
 };
 
 TEST_F(ProgramRecords, SaveReplacesOnlyTheVersionThatItNames) {
@@ -289,28 +306,65 @@ TEST_F(ProgramRecords, InputsExpireOnceLaterRoundsHaveRun) {
   EXPECT_TRUE(apply_change(1, deletion));
 }
 
-// Known issue: nobody can delete the inputs of future rounds.
 TEST_F(ProgramRecords, InputsOfFutureRoundsLeaveTheirParticipantSpace) {
   fill_with_inputs(1);
-  const bool is_saved = apply_change(1, make_save(0, 0, std::string(16'000, 'x'))).has_value();
+  EXPECT_TRUE(apply_change(1, make_save(0, 0, std::string(16'000, 'x'))));
+}
+
+TEST_F(ProgramRecords, RemovalOfStudentsFreesAnArenaThatTheirInputsHaveFilled) {
+  ASSERT_TRUE(apply_change(1, make_save(0, 0, "one")));
+  ASSERT_TRUE(apply_change(1, make_run(1, 1, 1)));
+  fill_with_inputs(2);
+  copy_last_entry_until_full();
+  const pb::ProgramChange save = make_save(0, 0, std::string(16'000, 'x'));
+  const Result<pb::ProgramStore> refusal = apply_change(300, save);
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.error().code, ErrorCode::kLimitExceeded);
+  for (int index = 1; index < 100; ++index) {
+    arena_.mutable_participants(index)->set_is_removed(true);
+  }
+  EXPECT_TRUE(apply_change(300, save));
+  EXPECT_THAT(list_runs(1), ElementsAre(1));
+  EXPECT_NEAR(arena_.programs().ByteSizeLong(), kArenaProgramBytesMax, 2 * kInputBytesMax);
+}
+
+TEST_F(ProgramRecords, ClassSavesInAnArenaThatFurtherIdentitiesHaveFilled) {
+  for (const char* name : {"a", "b", "c"}) {
+    ASSERT_TRUE(apply_change(1, make_save(0, 0, std::string(16'000, 'x'), name)));
+  }
+  copy_last_entry_until_full();
+  for (int id = 101; id <= 300; ++id) {
+    const Result<pb::ProgramStore> saved =
+        apply_change(id, make_save(0, 0, std::string(3'000, 'x')));
+    ASSERT_TRUE(saved);
+    const uint32_t program_id = get_program(saved).program_id();
+    ASSERT_TRUE(apply_change(id, make_save(program_id, 1, std::string(3'500, 'y'))));
+    ASSERT_TRUE(apply_change(id, make_run(1, program_id, 2)));
+    ASSERT_FALSE(apply_change(id, make_save(program_id, 2, std::string(5'000, 'z'))));
+  }
+  // An entry beyond its reserve can still change, but not grow.
+  EXPECT_TRUE(apply_change(1, make_save(1, 1, std::string(15'990, 'y'))));
+  EXPECT_FALSE(apply_change(1, make_save(1, 2, std::string(16'000, 'z'))));
+}
+
+TEST_F(ProgramRecords, KnownErrorStudentCannotSaveAfterAllReservedEntriesAreFull) {
+  ASSERT_TRUE(apply_change(1, make_save(0, 0, std::string(13'000, 'x'))));
+  copy_last_entry_until_full();
+  ASSERT_GE(arena_.programs().participants_size(), kReservedEntryCount);
+  for (int id = arena_.participants_size(); id < 1000; ++id) {
+    arena_.add_participants()->set_subject(std::to_string(id + 1));
+  }
+  const bool is_saved = apply_change(999, make_save(0, 0, "x")).has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
 }
 
-// Known issue: one holder of a link can have all these identities.
-TEST_F(ProgramRecords, TeacherCanFreeAnArenaThatInputsHaveFilled) {
+TEST_F(ProgramRecords, EntriesWithoutReservesApplyAsTheyDid) {
+  has_reserves_ = false;
   fill_with_inputs(1);
-  pb::ProgramStore& store = *arena_.mutable_programs();
-  pb::ParticipantPrograms owner = parse_participant_programs(store.participants(0));
-  // Copies stand for the reports of all further identities but the last two.
-  const int copied_count = static_cast<int>(kArenaProgramBytesMax / owner.ByteSizeLong()) - 1;
-  for (int id = 2; id <= copied_count; ++id) {
-    owner.set_participant_id(id);
-    store.add_participants(owner.SerializeAsString());
-  }
-  fill_with_inputs(copied_count + 1);
-  fill_with_inputs(copied_count + 2);
-  const bool is_saved = apply_change(300, make_save(0, 0, std::string(16'000, 'x'))).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+  EXPECT_FALSE(apply_change(1, make_save(0, 0, std::string(16'000, 'x'))));
+  copy_last_entry_until_full();
+  arena_.mutable_participants(0)->set_is_removed(true);
+  EXPECT_FALSE(apply_change(300, make_save(0, 0, "x")));
 }
 
 TEST_F(ProgramRecords, FullArenaDropsVersionsThatRanLast) {
