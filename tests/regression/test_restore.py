@@ -8,8 +8,10 @@ import unittest
 
 from backup_fixture import OWN_COMPLETE_BACKUP, BackupClusterTest
 from client import messages
+from client.http_api import send_request
 from client.wire import Reader
-from fixture import EPOCH_ENDED, TIMEOUT_S, receive_error, wait_until
+from fixture import BINARY, EPOCH_ENDED, TIMEOUT_S, receive_error, wait_until
+from harness.cluster import Cluster
 
 GENERATION_NOTICE = 4
 NEW_GENERATION_REASON = 4
@@ -124,6 +126,29 @@ class RestoreTest(GenerationTest):
         summary = await self.check_command("restore", self.backup_directory, "--merge")
         self.assertEqual(summary["changed_ids"], [])
         self.assertCountEqual(await self.list_arena_ids(), arena_ids + new_ids)
+
+    async def test_restore_waits_for_the_first_partition_of_a_new_cluster(self):
+        await self.create_arenas(1)
+        await self.check_command("backup", self.backup_directory)
+        self.cluster.kill_nodes(self.cluster.node_ids)
+        directory = self.cluster.directory / "new"
+        directory.mkdir()
+        cluster = self.enterContext(Cluster(BINARY, directory, 3, spare_count=2))
+        for path in map(cluster.get_configuration_path, cluster.node_ids):
+            path.write_text(path.read_text().replace("factor = 3", "factor = 5"))
+        # The controller runs, but a partition needs all five sequencers.
+        cluster.start_nodes(cluster.controllers + cluster.gateways)
+
+        async def lacks_partition():
+            url, target = cluster.api.gateway_urls[0], "/v1/backup/arenas?partition_id=1"
+            return (await send_request(url, "GET", target, cluster.api.admin_token))[0] == 404
+
+        await wait_until(lacks_partition)
+        restore = asyncio.create_task(cluster.run_admin_command("restore", self.backup_directory))
+        await asyncio.wait([restore], timeout=2)
+        cluster.start_nodes(cluster.sequencers)
+        exit_code, summary = await restore
+        self.assertEqual((exit_code, summary.get("arena_count")), (0, 1), summary)
 
     async def test_merge_reports_damage_and_continues_from_a_newer_backup(self):
         (arena_id,) = await self.create_arenas(1)

@@ -1,6 +1,5 @@
 """What a restore concludes from the arenas that an earlier restore has left in the cluster."""
 
-
 from backup_fixture import OWN_COMPLETE_BACKUP, BackupClusterTest
 
 SEQUENTIAL_ID = 10001
@@ -69,5 +68,24 @@ class SecondRestoreTest(BackupClusterTest):
         await self.replace_cluster()
         self.assertIn("wrong checksum", await self.get_failure("restore", self.backup_directory))
         summary = await self.check_command("restore", earlier_directory, "--arena", arena_id)
+        self.assertEqual(summary["changed_ids"], [])
+        await self.join(link)
+
+    async def test_older_backup_keeps_the_id_after_a_restore_failed_on_a_damaged_file(self):
+        (arena_id,) = await self.create_arenas(1)
+        link = await self.create_link(self.admin, f"/v1/arenas/{arena_id}", "student")
+        earlier_directory = self.cluster.directory / "earlier"
+        await self.check_command("backup", earlier_directory)
+        # Each command is applied in a later tick than the previous one.
+        for _ in range(4):
+            await self.pause_arena(arena_id)
+        for tick in 2, 3:
+            ticks = "--first-tick", tick, "--last-tick", 4
+            await self.check_command("experiment", "save", arena_id, f"From {tick}", *ticks)
+        await self.check_command("backup", self.backup_directory)
+        (self.find_entry(arena_id) / f"{arena_id}.start.3").write_text("damaged content")
+        await self.replace_cluster()
+        self.assertIn("wrong checksum", await self.get_failure("restore", self.backup_directory))
+        summary = await self.check_command("restore", earlier_directory)
         self.assertEqual(summary["changed_ids"], [])
         await self.join(link)

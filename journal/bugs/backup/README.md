@@ -15,6 +15,7 @@ Backup, restore and merge.
 - [A restore accepted a record with the blobs of another history](bug-backup-mixes-two-histories.md)
 - [Concurrent restores mixed the blobs of two histories](bug-concurrent-restores-mix-blobs.md)
 - [A backup copied over an older copy revived deleted arenas](bug-copied-backup-revives-arenas.md)
+- [After a restore failed on a damaged file, an older backup gave a new id](bug-damaged-backup-holds-id.md)
 - [A failed restore left its arenas open to revoked tokens](bug-failed-restore-accepts-revoked-token.md)
 - [A forced recovery restored another cluster's blob from the upgrade's quarantine](bug-forced-recovery-restores-foreign-blob.md)
 - [Old links opened the arenas of another cluster's backup](bug-foreign-backup-links.md)
@@ -28,6 +29,7 @@ Backup, restore and merge.
 - [HAProxy connects to frozen gateways as backups](bug-proxy-dials-frozen-backups.md)
 - [A replaced restore left a stale blob on an absent sequencer](bug-replaced-restore-leaves-stale-blob.md)
 - [A key's deletion at the revocation limit made backups unrestorable](bug-restore-at-revocation-limit.md)
+- [A restore gave up before a new cluster had a partition](bug-restore-before-first-partition.md)
 - [A restore gave a lost arena a new id, or refused it](bug-restore-changes-lost-id.md)
 - [A restore forgot a key's deletion](bug-restore-forgets-key-deletion.md)
 - [A restore lowered revocation times, and succeeded](bug-restore-lowers-revocation-time.md)

@@ -70,11 +70,13 @@ Result<Bytes> send_with_retries(ApiClient& client, const std::string& method,
 
 Result<ClusterListing> list_stored_arenas(ApiClient& client, LineagePositions positions) {
   // A gateway's map may be outdated, but the controller confirms each kNotFound.
-  for (ClusterListing listing;; ++listing.partition_count) {
+  ClusterListing listing;
+  for (int attempt_count = 0;;) {
     const PartitionId partition_id{listing.partition_count + 1};
     const Result<void> added =
         add_partition_arenas(client, partition_id, positions[partition_id], listing);
     if (added) {
+      ++listing.partition_count;
       continue;
     }
     if (added.error().code == ErrorCode::kConflict) {
@@ -83,10 +85,13 @@ Result<ClusterListing> list_stored_arenas(ApiClient& client, LineagePositions po
     if (added.error().code != ErrorCode::kNotFound) {
       return tl::unexpected(added.error());
     }
-    if (listing.partition_count == 0) {
+    if (listing.partition_count != 0) {
+      return listing;
+    }
+    if (++attempt_count == kPartitionAttemptCountMax) {
       return make_error(ErrorCode::kUnavailable, "the cluster has no partition yet");
     }
-    return listing;
+    std::this_thread::sleep_for(kRetryDelay);
   }
 }
 

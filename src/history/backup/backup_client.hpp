@@ -16,6 +16,9 @@ namespace tickarena {
 /// Called from any thread, one call at a time.
 using ProgressObserver = std::function<void(size_t finished_count, size_t arena_count)>;
 
+/// Covers the creation of partitions.
+inline constexpr int kPartitionAttemptCountMax = 60;
+
 /// Repeats the request for some time while the cluster is electing a leader or is overloaded. Every
 /// request of a backup or restore is idempotent.
 Result<Bytes> send_with_retries(ApiClient& client, const std::string& method,
@@ -35,7 +38,8 @@ struct ClusterListing {
   uint64_t served_generation = 0;
 };
 
-/// Fails with kConflict if the history of a partition lacks its element of `positions`.
+/// Waits for the first partition of a new cluster. Fails with kConflict if the history of a
+/// partition lacks its element of `positions`.
 Result<ClusterListing> list_stored_arenas(ApiClient& client, LineagePositions positions = {});
 /// Includes every revocation that was confirmed before the call.
 Result<RevocationTimes> list_revocations(ApiClient& client);

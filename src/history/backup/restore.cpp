@@ -29,8 +29,6 @@ namespace {
 /// ids in between, and their tokens must not open other arenas.
 constexpr uint64_t kReservedSerialNumberCount = 10'000;
 
-/// Covers the creation of partitions.
-constexpr int kReservationAttemptCountMax = 60;
 /// Keeps a request within the limit of 15 MiB, even with the longest subjects and names.
 constexpr int kParticipantsPerRequest = 8192;
 
@@ -75,7 +73,7 @@ Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t
         "&served_generation={}",
         partition_id, serial_number_max + kReservedSerialNumberCount, served_generation);
     TICKARENA_RETURN_IF_ERROR(
-        send_with_retries(client, "POST", target, {}, kReservationAttemptCountMax));
+        send_with_retries(client, "POST", target, {}, kPartitionAttemptCountMax));
   }
   // The directory may be read-only. Only the clocks then order its restores.
   std::ignore = list_stored_arenas(client).and_then([&](const ClusterListing& listing) {
@@ -300,6 +298,20 @@ struct Restore {
     }
   }
 
+  /// Checks the blobs that follow `next_name`. An unfinished copy that has stored blobs can keep
+  /// another backup from the arena's id, so a damaged file must fail before the first upload.
+  Result<void> check_later_blobs(const std::string& entry, const pb::ArenaRecord& arena,
+                                 const std::string& next_name) const {
+    const std::vector<std::string> names = list_arena_blobs(arena);
+    const auto next = std::ranges::find(names, next_name);
+    for (auto name = next == names.end() ? names.begin() : next + 1; name != names.end(); ++name) {
+      if (!is_recomputable_blob(*name)) {
+        TICKARENA_RETURN_IF_ERROR(directory.read_blob(entry, *name, arena.blob_digests()));
+      }
+    }
+    return {};
+  }
+
   Result<pb::ArenaDescription> upload_arena(ApiClient& client, const std::string& entry,
                                             pb::ArenaRecord arena, PartitionId partition_id) {
     const ArenaId old_id{arena.arena_id()};
@@ -314,7 +326,15 @@ struct Restore {
     Result<pb::ArenaDescription> restored = post_data(
         client, upload_window, fmt::format("/v1/restore/record?partition_id={}", partition_id),
         serialize_arena_record(arena));
-    while (restored && restored->idempotency_key() == key && !restored->next_blob_name().empty()) {
+    const auto needs_blob = [&] {
+      return restored && restored->idempotency_key() == key && !restored->next_blob_name().empty();
+    };
+    if (needs_blob()) {
+      arena.set_arena_id(old_id.value);
+      TICKARENA_RETURN_IF_ERROR(
+          check_later_blobs(entry, arena, rename_blob(restored->next_blob_name(), old_id)));
+    }
+    while (needs_blob()) {
       const std::string name = rename_blob(restored->next_blob_name(), old_id);
       const Result<Bytes> frame = participant_frames.contains(name)
                                       ? participant_frames.at(name)
