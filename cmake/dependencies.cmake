@@ -1,7 +1,7 @@
 # Third-party libraries. scripts/packages.txt lists the Debian packages that provide them.
 find_package(Boost 1.81 REQUIRED)
 find_package(CLI11 REQUIRED)
-find_package(CURL 7.75 REQUIRED)
+find_package(CURL 7.84 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(GTest REQUIRED)
 find_package(hwy REQUIRED)

@@ -29,15 +29,18 @@ void StoreIds::record_read(const std::string& key) {
   confirmed_ids_.insert(parse_store_id(key));
 }
 
+bool StoreIds::is_confirmed(const std::string& key) const {
+  return confirmed_ids_.contains(parse_store_id(key));
+}
+
 Result<void> StoreIds::confirm_loss(const std::string& key) const {
-  const std::string store_id = parse_store_id(key);
-  if (confirmed_ids_.contains(store_id)) {
+  if (is_confirmed(key)) {
     return {};
   }
   return make_store_error(ErrorCode::kUnavailable,
                           "{} {} uploaded to another endpoint or bucket, and this one lacks it; "
                           "compare the sequencers' [object_store] tables",
-                          key, store_id.empty() ? "may have been" : "was");
+                          key, parse_store_id(key).empty() ? "may have been" : "was");
 }
 
 }  // namespace tickarena

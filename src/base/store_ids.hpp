@@ -19,6 +19,8 @@ class StoreIds {
   [[nodiscard]] std::string format_key_tag() const;
   /// The configured store has returned the object `key`.
   void record_read(const std::string& key);
+  /// False if the object `key` may be in another store than the configured one.
+  [[nodiscard]] bool is_confirmed(const std::string& key) const;
   /// For an object that the configured store lacks. Fails with kUnavailable if another may have it.
   [[nodiscard]] Result<void> confirm_loss(const std::string& key) const;
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from backup_fixture import BackupClusterTest, read_files
 from fixture import BINARY, HIBERNATION_TIMEOUT_S, wait_until
 from harness.cluster import Cluster
-from store_server import PROXY_REPLIES, StoreServer
+from store_server import BUCKET, PROXY_REPLIES, StoreServer
 
 
 def list_blob_names(cluster):
@@ -266,9 +266,7 @@ class ObjectStoreTest(BackupClusterTest):
         self.assertGreater(self.store.upload_bytes_max, 1 << 20)
         self.assertEqual(await self.check_command("replay", f"{arena_id}:5"), replay)
 
-    @unittest.expectedFailure
     async def test_sequencers_with_wrong_clocks_read_evicted_arenas(self) -> None:
-        """A known issue: requests are signed with the local time."""
         (arena_id,) = await self.create_arenas(1)
         await self.wait_for_eviction(arena_id)
         library = self.cluster.directory / "time_offset.so"
@@ -278,6 +276,16 @@ class ObjectStoreTest(BackupClusterTest):
         self.cluster.start_nodes(self.cluster.sequencers, ["env", f"LD_PRELOAD={library}"])
         await self.start_cluster()
         await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}")
+
+    @unittest.expectedFailure
+    async def test_status_names_a_sequencer_with_another_bucket(self) -> None:
+        """A known issue: the difference shows only once that sequencer lacks an object."""
+        path = self.cluster.get_configuration_path(1)
+        path.write_text(path.read_text().replace(f'"{BUCKET}"', '"other"'))
+        self.cluster.kill_nodes([1])
+        await self.start_cluster()
+        _, status = await self.cluster.run_admin_command("status")
+        self.assertIn("bucket", str(status.get("problems")))
 
     async def test_sequencers_with_another_bucket_report_no_loss(self) -> None:
         (arena_id,) = await self.create_arenas(1)

@@ -1,4 +1,4 @@
-// A library for LD_PRELOAD that adds 20 minutes to time(), with which libcurl signs a request.
+// A library for LD_PRELOAD that adds 20 minutes to time(), with which a request is signed.
 
 #include <ctime>
 

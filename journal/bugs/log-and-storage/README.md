@@ -28,6 +28,7 @@ Consensus, recovery, upgrades, blobs and disks.
 - [An upgraded cluster of five served while its controller had three voters](bug-controller-grows-late.md)
 - [A damaged `cluster_version` file kept a sequencer from starting](bug-damaged-version-file.md)
 - [With five sequencers, the loss of two disks could lose commands](bug-default-of-three-members.md)
+- [A leader with another bucket forgot objects without deleting them](bug-deletion-misses-other-bucket.md)
 - [A diverged clone's quarantined blob entered live storage](bug-diverged-clone-fallback.md)
 - [Objects were deleted before their delay after an outage of the controller](bug-early-object-deletion.md)
 - [A forced member missed the blobs that it had just isolated](bug-forced-member-misses-isolated-blobs.md)
@@ -61,3 +62,4 @@ Consensus, recovery, upgrades, blobs and disks.
 - [A second forced survivor ended the generation that served](bug-unlinked-forced-survivors.md)
 - [A member that crashed before its first write counted as wiped](bug-unsynced-disk-id-counts-as-wiped.md)
 - [An upgrade from 0.1.0 took the cluster's own disks for foreign ones](bug-upgrade-without-known-commit.md)
+- [A sequencer with a wrong clock could not use the object store](bug-wrong-clock-blocks-store.md)

@@ -12,7 +12,6 @@ Keys of 0.4.0 have no digest, and first counted as the configured store's, so th
 
 **Cost.** After a change of address, and for an object of 0.4.0, a real loss is `unavailable` from each start of a sequencer until its first read of another such object.
 
-**Not fixed.** The difference shows only at such a read, and deletions do not compare the digest: a sequencer with another bucket leaves the objects in place.
-Refusing such a deletion would stop all deletions after a change of address, until some old object is read. Objects that 0.4.0 spread over two buckets have equal tags.
+**Not fixed.** The difference shows only at such a read; for deletions, see bug-deletion-misses-other-bucket.md. Objects that 0.4.0 spread over two buckets have equal tags.
 
 **Tests.** `test_sequencers_with_another_bucket_report_no_loss`, also on the data of 0.4.0, `test_export_reports_a_loss_only_for_the_bucket_of_the_upload` and `test_loss_is_reported_once_a_new_endpoint_has_returned_another_object`.

@@ -17,8 +17,5 @@ Recalling the blobs through the log before the wake would also survive an evicti
 
 **Cost.** A hung upload of 4 MiB is repeated after 9 minutes instead of 20 s. A read can fail for 400 ms after the store is back.
 
-**Open.** Requests are signed with the local clock, so a leader that is 15 minutes off cannot read the store. libcurl 7.88 sends a
-caller's `X-Amz-Date` twice, so a corrected time needs a signer of our own.
-
 **Tests.** `ObjectStorage.ArenaWakesOnlyOnceTheStoreHasSuppliedItsBlobs`, `SessionFailsUntilTheObjectsThatItsArenaNeedsAreBack`,
 `RepeatedRequestsDoNotRepeatAFailedReadAtOnce`, `Exports.LocalHistoryDoesNotWaitForReadsThatTheStoreFails`, `test_object_store.py`.

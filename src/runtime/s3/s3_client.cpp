@@ -3,13 +3,14 @@
 #include <curl/curl.h>
 #include <fmt/format.h>
 #include <openssl/evp.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
 #include <array>
+#include <ctime>
 
 #include "base/assert.hpp"
 #include "base/text_file.hpp"
+#include "runtime/s3/request_signature.hpp"
 
 namespace tickarena {
 namespace {
@@ -26,6 +27,7 @@ constexpr size_t kCredentialBytesMax = 1024;
 constexpr size_t kCaFileBytesMax = size_t{4} << 20;
 constexpr long kOkStatus = 200;
 constexpr long kPartialContentStatus = 206;
+constexpr long kForbiddenStatus = 403;
 constexpr long kNotFoundStatus = 404;
 constexpr long kUnsatisfiableRangeStatus = 416;
 
@@ -46,12 +48,6 @@ Result<std::string> read_credentials(const std::string& path) {
                       path);
   }
   return text;
-}
-
-std::string compute_sha256_text(ByteView content) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(content.data()), content.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 /// Returns the value of the header Content-MD5, without which a bucket with Object Lock refuses a
@@ -93,6 +89,8 @@ struct S3Client::Response {
   long status = 0;
   Bytes body;
   size_t body_bytes_max = 0;
+  /// From the header Date; -1 without a valid one.
+  time_t unix_s = -1;
 };
 
 Result<std::unique_ptr<S3Client>> S3Client::create(const ObjectStoreConfig& config) {
@@ -157,6 +155,12 @@ Result<S3Client::Response> S3Client::send_request(const Request& request, long a
   TICKARENA_ASSERT(handle != nullptr);
   Result<Response> response = run_transfer(handle, request);
   curl_easy_reset(handle);
+  if (response && response->status == kForbiddenStatus && response->unix_s > 0 &&
+      parse_error_code(response->body) == "RequestTimeTooSkewed") {
+    clock_offset_s_ = response->unix_s - std::time(nullptr);
+    response = run_transfer(handle, request);
+    curl_easy_reset(handle);
+  }
   {
     const std::lock_guard lock(mutex_);
     idle_handles_.push_back(handle);
@@ -187,8 +191,15 @@ Result<S3Client::Response> S3Client::run_transfer(CURL* handle, const Request& r
   const auto add_header = [&](const std::string& line) {
     headers = curl_slist_append(headers, line.c_str());
   };
-  // libcurl 7.88 omits this header, which S3 requires.
-  add_header("x-amz-content-sha256: " + compute_sha256_text(request.content));
+  const std::string path = fmt::format("/{}/{}", config_.bucket, request.key);
+  std::ranges::for_each(make_signed_headers({.method = request.method,
+                                             .endpoint = config_.endpoint,
+                                             .path = path,
+                                             .content = request.content,
+                                             .region = config_.region,
+                                             .credentials = *credentials,
+                                             .unix_s = std::time(nullptr) + clock_offset_s_}),
+                        add_header);
   if (request.size != 0) {
     add_header(
         fmt::format("Range: bytes={}-{}", request.offset, request.offset + request.size - 1));
@@ -204,12 +215,9 @@ Result<S3Client::Response> S3Client::run_transfer(CURL* handle, const Request& r
     set_option(CURLOPT_POSTFIELDS, request.content.data());
     set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.content.size()));
   }
-  set_option(CURLOPT_URL,
-             fmt::format("{}/{}/{}", config_.endpoint, config_.bucket, request.key).c_str());
+  set_option(CURLOPT_URL, (config_.endpoint + path).c_str());
   set_option(CURLOPT_CUSTOMREQUEST, std::string(request.method).c_str());
   set_option(CURLOPT_HTTPHEADER, headers);
-  set_option(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", config_.region).c_str());
-  set_option(CURLOPT_USERPWD, credentials->c_str());
   set_option(CURLOPT_PROXY, "");
   set_option(CURLOPT_NOSIGNAL, 1L);
   set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
@@ -245,6 +253,10 @@ Result<S3Client::Response> S3Client::run_transfer(CURL* handle, const Request& r
                                                 : curl_easy_strerror(code));
   }
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
+  if (curl_header* date = nullptr;
+      curl_easy_header(handle, "Date", 0, CURLH_HEADER, -1, &date) == CURLHE_OK) {
+    response.unix_s = curl_getdate(date->value, nullptr);
+  }
   return response;
 }
 

@@ -39,6 +39,8 @@ class S3Client {
 
   const ObjectStoreConfig config_;
   std::atomic<bool> is_cancelled_ = false;
+  /// Added to the local time in signatures. Set when the store refuses a request for its time.
+  std::atomic<int64_t> clock_offset_s_ = 0;
   std::mutex mutex_;
   /// libcurl's handles, each with its open connection. At most one for each calling thread.
   std::vector<void*> idle_handles_;

@@ -28,8 +28,14 @@ void PackDeleter::continue_deletions() {
   const int64_t local_unix_s = context_.node.environment.get_wall_time().time_since_epoch().count();
   const int64_t unix_s_min = std::min(local_unix_s, find_majority_unix_s(map, voter_ids));
   for (uint32_t index = 0; index < registry_.get_origins().size() && !is_busy_; ++index) {
-    if (owns_origin(registry_.get_origins()[index].description)) {
+    const pb::PackOrigin& origin = registry_.get_origins()[index].description;
+    if (!owns_origin(origin)) {
+      continue;
+    }
+    if (context_.blobs.get_pack_store().is_store_confirmed(origin.key_prefix())) {
       delete_packs(index, unix_s_min - context_.node.options.offload.deletion_delay.count());
+    } else {
+      probe_next_pack(index);
     }
   }
   if (const int64_t unix_s_max = find_majority_unix_s_max(map, voter_ids);
@@ -60,6 +66,29 @@ bool PackDeleter::owns_origin(const pb::PackOrigin& origin) const {
   const uint64_t generation = raft::get_generation(context_.term);
   return origin.instance_digest() == options.instance_digest &&
          (origin.log_generation() == generation || generation <= options.discarded_generation);
+}
+
+void PackDeleter::probe_next_pack(uint32_t origin_index) {
+  const auto& packs = registry_.get_origins()[origin_index].released_packs;
+  const size_t pack_index = probed_counts_[origin_index];
+  if (pack_index >= packs.size() || packs[pack_index].released_at_unix_s() == 0) {
+    return;
+  }
+  is_busy_ = true;
+  const pb::ReleasedPack& pack = packs[pack_index];
+  context_.blobs.get_pack_store().probe_pack(
+      registry_.get_object_key(origin_index, {pack.arena_id()}, pack.upload_id()),
+      [this, token = lifetime_.get_token(), origin_index](const Result<void>& result) {
+        if (token.expired()) {
+          return;
+        }
+        is_busy_ = false;
+        if (result) {
+          ++probed_counts_[origin_index];
+        } else {
+          retry_time_ = context_.node.environment.get_time() + kDeletionRetryDelay;
+        }
+      });
 }
 
 void PackDeleter::delete_packs(uint32_t origin_index, int64_t released_at_unix_s_max) {

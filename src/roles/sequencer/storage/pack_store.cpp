@@ -187,6 +187,24 @@ void PackStore::upload_pack(const std::string& key, const std::shared_ptr<const 
   });
 }
 
+void PackStore::probe_pack(const std::string& key, ObjectStore::Callback on_finished) {
+  store_->read_range(
+      {key, 0, 1}, /*is_urgent=*/false,
+      [this, key, on_finished = std::move(on_finished)](const Result<Bytes>& content) {
+        Result<void> result;
+        if (content) {
+          store_ids_.record_read(key);
+        } else if (content.error().code != ErrorCode::kNotFound) {
+          result = tl::unexpected(content.error());
+        } else if (const Result<void> loss = store_ids_.confirm_loss(key); !loss) {
+          // No problem for `status`: an interrupted upload or deletion also leaves no object.
+          spdlog::warn("a deletion is postponed: {}", loss.error().message);
+        }
+        record_result(kDeletion, result);
+        on_finished(result);
+      });
+}
+
 void PackStore::delete_pack(const std::string& key, ObjectStore::Callback on_finished) {
   store_->delete_object(key,
                         [this, on_finished = std::move(on_finished)](const Result<void>& result) {

@@ -44,6 +44,13 @@ class PackStore {
   /// Succeeds once the store has returned content with `digest` for `key`. Needs is_configured().
   void upload_pack(const std::string& key, const std::shared_ptr<const Bytes>& content,
                    uint64_t digest, ObjectStore::Callback on_finished);
+  /// False if `key` may be in another store, where delete_pack() would miss it.
+  [[nodiscard]] bool is_store_confirmed(const std::string& key) const {
+    return store_ids_.is_confirmed(key);
+  }
+  /// Confirms the store of `key` if the object exists. Succeeds in either case, once the store has
+  /// answered. Needs is_configured().
+  void probe_pack(const std::string& key, ObjectStore::Callback on_finished);
   /// Needs is_configured().
   void delete_pack(const std::string& key, ObjectStore::Callback on_finished);
 

@@ -74,6 +74,28 @@ TEST_F(ObjectStorage, EvictedArenaIsReadAndWokenAndEvictedAgain) {
   expect_empty_bucket_after_deletion();
 }
 
+TEST_F(ObjectStorage, DeletionWaitsForALeaderWithTheBucketOfTheUpload) {
+  options.offload.store_id = "first";
+  evict_lesson();
+  EXPECT_EQ(delete_arena().error_message(), "");
+  auto objects = std::exchange(bucket->objects, {});
+  ASSERT_THAT(objects, testing::Not(testing::IsEmpty()));
+  options.offload.store_id = "empty";
+  restart_sequencers();
+  simulation.run_for(100s);
+  const size_t request_count = bucket->request_count;
+  simulation.run_for(100s);
+  EXPECT_EQ(bucket->request_count, request_count);
+
+  // The first bucket has a new address, and an interrupted deletion has removed one object.
+  objects.erase(objects.begin());
+  bucket->objects = std::move(objects);
+  options.offload.store_id = "moved";
+  restart_sequencers();
+  simulation.run_for(40s);
+  EXPECT_THAT(bucket->objects, testing::IsEmpty());
+}
+
 TEST_F(ObjectStorage, RunningArenaKeepsALevelNumberOfFiles) {
   start_members();
   const auto& handle = open_session({});
