@@ -35,7 +35,7 @@ with delays of up to 240 ticks, jitter and outages of up to 15 s.
 | Test the lateral offset, and steer for a point 5 periods ahead | With a crate of 5 kg held off center, drives of 5 m and -1 m failed at delays of 7 and 30 ticks |
 | Also slow down while off the line, and aim 3 periods ahead, at most half of the remainder | Chosen. All of those arrive |
 | Across a snapshot, assume the rotation of the last drive that was sent | A revolution was wrong when that drive had been lost |
-| Assume that of the last drive that was applied, and correct it when an outcome from the gap arrives | Chosen |
+| Assume that of the last drive that was applied, and correct it when an outcome from the gap arrives | Wrong after a push. Such a turn now [reports no success](bugs/clients/bug-turn-miscounts-after-snapshot.md) |
 | A timeout from the requested distance alone | A rover that had coasted for 15 s without damping was "blocked" on its way back, so that way now counts |
 
 The line follower of the examples was chosen offline as well. Wheel speeds of 1.5 and 0.8 m/s finish in 18 s at a delay of 1 tick and never at 14;

@@ -8,6 +8,10 @@
 traction of one step, so the rover pushes no harder than in a fast drive. On a top-down floor without an obstacle it stays 0.
 
 **Regression.** An independent test found that a rover which cannot rest on a slope never stalled with the addition, so only the timeout ended its drive: after 12.8 s instead of 1.2 s on a
-ramp of 0.5 rad. The addition now ends for good after 45 steps and eight periods without progress, and that drive returns false after 2.2 s. At a delay of 12 ticks, such a drive can take 8 s instead of 2 to 3 s.
+ramp of 0.5 rad. The addition now ends for good after 45 steps and eight periods without progress, and that drive returns false after 2.2 s.
 
-**Tests.** `RoverMotionFaults.DriveThatCannotRestOnASlopeEndsBeforeItsTimeout`, `RoverMotionFaults.DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt`, `test_delayed_drive_arrives_in_a_side_view_scene`.
+At a delay of 12 ticks that still took 5.0 to 7.6 s on a floor tilted by 5 m/s², against 2.0 to 3.2 s without any addition. So the addition now begins only once a brake has held the rover,
+and never after two that did not: 2.8 to 4.8 s. A drive from a moving start pays one or two periods for that brake. One brake was not enough, since three of 120 drives then failed
+that had arrived. Without the test of progress, a drive that oscillates on a gentle slope took 17 s instead of 6.6 s, so that test stays, and such a drive is as slow as before.
+
+**Tests.** `RoverMotionFaults.DriveOnASlopeThatNoBrakeHoldsIsBlockedWithinTwentyPeriods`, `RoverMotionFaults.DriveThatCannotRestOnASlopeEndsBeforeItsTimeout`, `RoverMotionFaults.DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt`, `test_delayed_drive_arrives_in_a_side_view_scene`.

@@ -4,10 +4,12 @@
 
 **Cause.** A snapshot has the rover's angle, but not the revolutions of the frames that it skips. The estimate assumed the default floor, because a view has no damping.
 
-**Fix.** If the count depends on the damping, the move first measures it: it turns for three steps and lets the rover coast. The loss of speed for each radian is the damping, whatever the
-pauses or lost readings. The speed at the snapshot would not do, since a rover that has stopped fits any damping above about 0.4.
+**First fix, removed.** The move measured the damping with a short turn, and estimated the skipped rotation. That was right in 1,260 undisturbed turns, but a push, an obstacle or a
+second snapshot still gave success with a wrong count. Checking the estimate against the snapshot's angle was not built: a push can add whole revolutions.
 
-**Limit.** A collision during the outage, or a second snapshot before the measurement, can still give a wrong count, since no reading has the skipped revolutions.
-Expected failure: `RoverMotionFaults.SnapshotAddsNoRevolutionAfterAPush`.
+**Fix.** The client cannot know the count, so it no longer estimates it. After skipped steps the rover takes the shorter way to its target heading, and a turn by an angle ends as
+`interrupted`. Drives and turns to a heading have no count, and succeed. A lost connection whose frames arrive later skips nothing.
 
-**Test.** `RoverMotionFaults.SnapshotAddsNoRevolutionOnAnyFloor`: 1,260 turns at seven dampings.
+**Cost.** A turn through a snapshot returns false also if nothing disturbed it, and one of over 180 degrees may then lack or exceed whole revolutions.
+
+**Tests.** In `RoverMotionFaults`: `TurnThatIsPushedInAnOutageSucceedsOnlyWithAKnownRevolutionCount`, `TurnThroughASnapshotReachesItsHeadingOnAnyFloor`, `TurnToAHeadingSucceedsThroughASnapshot`.

@@ -29,15 +29,10 @@ constexpr double kHorizonPeriodCount = 1.6;
 constexpr double kAccelerationMax = 24;
 /// A rover whose client disappears stops driving after this time, unless periods are longer.
 constexpr double kDurationTicks = 60;
-/// In 1/s, of the default floor and of the one with the highest damping.
-constexpr double kDefaultDamping = 2;
-constexpr double kDampingMax = 30;
-/// A probe turns at this rate for this many steps, and then waits this many for two readings.
-constexpr double kProbeTurnRate = 1;
-constexpr uint8_t kProbeStepCount = 3;
-constexpr uint64_t kProbeTimeoutStepCount = 30;
 /// A ground that takes more than this from the rover's speed in each step exceeds the traction.
 constexpr double kFrictionSpeedMax = kAccelerationMax * kStepS;
+/// The reading of a first brake may show a rover that is still slowing down.
+constexpr int kFailedBrakeCountMax = 2;
 /// Without readings, a repeated brake reveals whether the rover still exists.
 constexpr uint64_t kReadingTimeoutTicks = 30;
 /// A reading is this close to the view that counts its revolutions.
@@ -81,6 +76,12 @@ bool is_continuous(const protocol::RoverState& from, const protocol::RoverState&
          (tick_count > 1 || deviation <= kStepDeviationMaxM);
 }
 
+/// Returns `angle` in radians, within half a revolution of `nearby_heading`.
+double unwrap_angle(uint32_t angle, double nearby_heading) {
+  return nearby_heading +
+         std::remainder(physics::to_radians(angle) - nearby_heading, kRadiansPerTurn);
+}
+
 /// Returns the way covered in `duration_s` while `velocity` approaches `target_velocity`.
 double predict_travel(double velocity, double target_velocity, double acceleration,
                       double duration_s) {
@@ -99,86 +100,18 @@ double compute_speed(double remainder, double speed_max, double acceleration, do
 }  // namespace
 
 void RoverMotion::add_view(Tick tick, uint64_t step_count, std::optional<uint32_t> rover_angle) {
-  const Tick previous_tick = std::exchange(tick_, tick);
-  const uint64_t new_step_count = step_count - std::exchange(step_count_, step_count);
+  tick_ = tick;
+  step_count_ = step_count;
   if (!rover_angle) {
     return;
   }
-  const double previous_heading = view_heading_.value_or(0);
-  const double rotation =
-      std::remainder(physics::to_radians(*rover_angle) - previous_heading, kRadiansPerTurn);
-  view_heading_ = previous_heading + rotation;
-  if (target_ && new_step_count > 1) {
-    gap_ = {previous_tick, tick, new_step_count, rotation, applied_drives_};
-    estimate_gap();
+  double nearby_heading = view_heading_.value_or(0);
+  if (step_count - std::exchange(heading_step_count_, step_count) > 1 && target_) {
+    // A push or an obstacle in the skipped steps can have changed the count by any number.
+    is_revolution_count_known_ = false;
+    nearby_heading = target_->angle;
   }
-}
-
-double RoverMotion::compute_gap_correction(double damping) const {
-  // Times count from the gap's start.
-  const auto get_start_s = [&](const Drive& drive) {
-    return (static_cast<double>(drive.applied_tick.value_or(gap_.start_tick).value) -
-            static_cast<double>(gap_.start_tick.value)) *
-           kStepS;
-  };
-  const auto predict_rotation = [&](const Drive& drive, double end_s) {
-    const auto integrate = [&](double time_s) {
-      const double elapsed_s = std::max(time_s - get_start_s(drive), 0.0);
-      const double driven_s = std::min(elapsed_s, drive.duration_ticks * kStepS);
-      const double coasted_s = elapsed_s - driven_s;
-      return driven_s + (damping > 0 ? -std::expm1(-damping * coasted_s) / damping : coasted_s);
-    };
-    const double rate_max = kAccelerationMax / kHalfTrackM / std::max(damping, 1.0);
-    return std::clamp(drive.speeds.turn, -rate_max, rate_max) * (integrate(end_s) - integrate(0));
-  };
-  const auto& [earlier, later] = gap_.drives;
-  const double end_s = static_cast<double>(gap_.step_count) * kStepS;
-  const double expected_rotation =
-      predict_rotation(earlier, std::clamp(get_start_s(later), 0.0, end_s)) +
-      predict_rotation(later, end_s);
-  return kRadiansPerTurn * std::round((expected_rotation - gap_.rotation) / kRadiansPerTurn);
-}
-
-void RoverMotion::estimate_gap() {
-  const double correction = compute_gap_correction(damping_.value_or(kDefaultDamping));
-  gap_.rotation += correction;
-  view_heading_ = view_heading_.value_or(0) + correction;
-  if (request_.is_turn && !damping_ && !probe_ &&
-      compute_gap_correction(0) != compute_gap_correction(kDampingMax)) {
-    probe_ = DampingProbe{};
-  }
-}
-
-std::optional<world::DriveCommand> RoverMotion::update_probe(DampingProbe& probe,
-                                                             const protocol::RoverState* reading) {
-  if (!probe.is_sent) {
-    probe.is_sent = true;
-    return make_drive({.turn = std::copysign(kProbeTurnRate, state_.angular_velocity)});
-  }
-  probe.applied_step_count = probe.applied_step_count.value_or(step_count_);
-  const uint64_t step_count = step_count_ - *probe.applied_step_count;
-  if (step_count < kProbeStepCount) {
-    return std::nullopt;
-  }
-  probe.expired_tick = probe.expired_tick.value_or(tick_);
-  if (reading != nullptr && reading->tick >= *probe.expired_tick) {
-    probe.first_state = probe.first_state.value_or(state_);
-    // Damping takes the same speed for each radian, however many steps that needed.
-    if (const double rotation = state_.angle - probe.first_state->angle;
-        std::abs(rotation) > kDegree / 100) {
-      damping_ =
-          std::clamp((probe.first_state->angular_velocity - state_.angular_velocity) / rotation,
-                     0.0, kDampingMax);
-    }
-  }
-  if (damping_ || step_count > kProbeTimeoutStepCount) {
-    damping_ = damping_.value_or(kDefaultDamping);
-    probe_.reset();
-    estimate_gap();
-    coasted_amount_ = std::max(
-        coasted_amount_, std::abs(view_heading_.value_or(0) - target_.value_or(Pose{}).angle));
-  }
-  return std::nullopt;
+  view_heading_ = unwrap_angle(*rover_angle, nearby_heading);
 }
 
 std::optional<world::DriveCommand> RoverMotion::update_motion(const protocol::RoverState* reading) {
@@ -201,9 +134,6 @@ std::optional<world::DriveCommand> RoverMotion::update_motion(const protocol::Ro
   if (end_status_ || drive_->is_in_flight || !is_due) {
     return std::nullopt;
   }
-  if (probe_) {
-    return update_probe(*probe_, reading);
-  }
   if (!shows_drive && (drive_->applied_tick || !target_ || reading == nullptr)) {
     const Tick last_tick = drive_->applied_tick.value_or(drive_->sent_tick);
     return tick_.value >= last_tick.value + kReadingTimeoutTicks ? std::optional(make_drive({}))
@@ -217,13 +147,15 @@ std::optional<world::DriveCommand> RoverMotion::update_motion(const protocol::Ro
   if (!target_) {
     return make_drive({});
   }
+  const bool needs_brake = is_blocked_ || (friction_speed_ > 0 && !has_brake_held_);
   const Speeds speeds =
-      is_blocked_ ? Speeds{}
+      needs_brake ? Speeds{}
                   : compute_speeds(is_driven ? drive_->speeds
                                              : Speeds{state_.velocity_x, state_.angular_velocity});
   if (shows_drive && drive_->speeds == Speeds{}) {
     if (is_at_rest() && is_at_target()) {
-      end_status_ = "ok";
+      const bool counts_revolutions = request_.is_turn && !request_.is_heading;
+      end_status_ = counts_revolutions && !is_revolution_count_known_ ? "interrupted" : "ok";
     } else if (is_blocked_ || (is_at_rest() && speeds == Speeds{})) {
       // In the second case the rover was pushed off its line, which its wheels cannot undo here.
       end_status_ = "blocked";
@@ -236,11 +168,6 @@ void RoverMotion::on_drive_applied(Tick tick) {
   if (drive_) {
     drive_->is_in_flight = false;
     drive_->applied_tick = tick;
-    applied_drives_ = {applied_drives_[1], *drive_};
-    if (gap_.start_tick < tick && tick <= gap_.end_tick) {
-      gap_.drives = applied_drives_;
-      estimate_gap();
-    }
     const uint64_t delay_ticks =
         std::clamp<uint64_t>(tick.value - drive_->sent_tick.value, 1, kDelayTicksMax);
     const uint64_t previous_ticks = std::exchange(measured_delay_ticks_, delay_ticks);
@@ -254,9 +181,6 @@ void RoverMotion::on_drive_applied(Tick tick) {
 void RoverMotion::on_drive_refused() {
   if (drive_) {
     drive_->is_in_flight = false;
-  }
-  if (probe_) {
-    probe_->is_sent = false;
   }
 }
 
@@ -322,7 +246,7 @@ void RoverMotion::detect_obstacle(const Drive& drive) {
     const bool is_stalled =
         speed != 0 && velocity / std::clamp(speed, -2 * kFloorSpeedMin, 2 * kFloorSpeedMin) < 0.1;
     stalled_step_count_ = is_stalled ? stalled_step_count_ + step_count : 0;
-    estimate_friction(drive);
+    drive.speeds == Speeds{} ? check_brake() : estimate_friction(drive);
   }
   check_friction_progress(step_count);
   const double speed_limit = kFloorSpeedMin / (request_.is_turn ? kHalfTrackM : 1);
@@ -347,6 +271,17 @@ void RoverMotion::estimate_friction(const Drive& drive) {
   const double factor = velocity < 0.1 * speed ? 2 : 1;
   friction_speed_ =
       std::clamp(factor * (speed + drive.friction_speed - velocity), 0.0, kFrictionSpeedMax);
+}
+
+void RoverMotion::check_brake() {
+  if (!target_ || has_brake_held_) {
+    return;
+  }
+  has_brake_held_ = std::abs(state_.velocity_x) * kStepS <= get_distance_tolerance() / 4;
+  if (!has_brake_held_ && friction_speed_ > 0 && ++failed_brake_count_ == kFailedBrakeCountMax) {
+    is_friction_ignored_ = true;
+    friction_speed_ = 0;
+  }
 }
 
 void RoverMotion::check_friction_progress(uint64_t step_count) {
@@ -418,9 +353,7 @@ RoverMotion::Speeds RoverMotion::compute_speeds(const Speeds& present_speeds) co
 }
 
 double RoverMotion::get_heading(const protocol::RoverState& reading) const {
-  const double view_heading = view_heading_.value_or(0);
-  return view_heading +
-         std::remainder(physics::to_radians(reading.angle) - view_heading, kRadiansPerTurn);
+  return unwrap_angle(reading.angle, view_heading_.value_or(0));
 }
 
 uint64_t RoverMotion::get_period_ticks() const {
@@ -457,7 +390,7 @@ world::DriveCommand RoverMotion::make_drive(const Speeds& speeds) {
       .sent_tick = tick_,
       .sent_step_count = step_count_,
       .speeds = speeds,
-      .duration_ticks = probe_ ? kProbeStepCount : static_cast<uint8_t>(std::ceil(duration_ticks)),
+      .duration_ticks = static_cast<uint8_t>(std::ceil(duration_ticks)),
       .friction_speed = friction_speed};
   return {.left_speed = physics::to_fixed(forward - speeds.turn * kHalfTrackM),
           .right_speed = physics::to_fixed(forward + speeds.turn * kHalfTrackM),

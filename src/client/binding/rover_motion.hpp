@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string_view>
 
@@ -28,7 +27,8 @@ class RoverMotion {
   explicit RoverMotion(const MotionRequest& request) : request_(request) {}
 
   /// Takes every view, with the rover's angle if it has the rover. The views count the revolutions,
-  /// because they continue across a lost connection, unlike the readings.
+  /// because they continue across a lost connection, unlike the readings. After skipped steps the
+  /// rover takes the shorter way to its target heading, and a turn by an angle is "interrupted".
   void add_view(Tick tick, uint64_t step_count, std::optional<uint32_t> rover_angle);
   /// Takes the newest reading, which may be null. Returns a command to send at once, whose end must
   /// be reported by one of the next two calls.
@@ -76,36 +76,11 @@ class RoverMotion {
     double angle = 0;
   };
 
-  /// The ticks that the views skipped, and the rotation that the rover is assumed to have made.
-  struct Gap {
-    Tick start_tick;
-    Tick end_tick;
-    uint64_t step_count = 0;
-    double rotation = 0;
-    /// The last two that were applied before its end, the earlier one first.
-    std::array<Drive, 2> drives;
-  };
-
-  /// A short turn, after which the rover coasts and so shows the floor's damping.
-  struct DampingProbe {
-    bool is_sent = false;
-    /// The view's step count once the turn was known to be applied, and its tick once it expired.
-    std::optional<uint64_t> applied_step_count;
-    std::optional<Tick> expired_tick;
-    std::optional<State> first_state;
-  };
-
-  /// Returns the rotation, in whole revolutions, that `gap_` lacks if the floor has `damping`.
-  [[nodiscard]] double compute_gap_correction(double damping) const;
-  /// Corrects `gap_` and `view_heading_`, and starts a probe if that depends on an unknown damping.
-  void estimate_gap();
-  /// Returns the probe's command if that is due. Ends the probe once `reading` shows the damping.
-  std::optional<world::DriveCommand> update_probe(DampingProbe& probe,
-                                                  const protocol::RoverState* reading);
   /// Updates `friction_speed_` from the velocity under `drive`.
   void estimate_friction(const Drive& drive);
-  /// Ends the compensation for good if the rover comes no closer to its target with it. On a slope,
-  /// where the rover cannot rest, it would hide the stall until the motion's timeout.
+  /// These two end the compensation for good, if brakes do not hold the rover or it comes no closer
+  /// to its target. On a slope, the compensation would hide the stall until the motion's timeout.
+  void check_brake();
   void check_friction_progress(uint64_t step_count);
   /// Sets `target_` once the rover neither spins nor skids.
   void choose_target(const protocol::RoverState& reading);
@@ -125,18 +100,15 @@ class RoverMotion {
 
   MotionRequest request_;
   std::optional<Drive> drive_;
-  /// The last two, the earlier one first.
-  std::array<Drive, 2> applied_drives_;
-  Gap gap_;
-  /// The floor's angular damping in 1/s, once a probe has ended.
-  std::optional<double> damping_;
-  std::optional<DampingProbe> probe_;
   /// In m/s: how much slower than its wheels the rover moves, because it drags on the ground.
   double friction_speed_ = 0;
   /// The least distance from the target with that compensation, and the steps since then.
   std::optional<double> closest_distance_;
   uint64_t step_count_without_progress_ = 0;
   bool is_friction_ignored_ = false;
+  /// No drive is compensated before a brake has held the rover.
+  bool has_brake_held_ = false;
+  int failed_brake_count_ = 0;
   /// From the view at which the last applied command was sent to that command's tick; or 0.
   uint64_t measured_delay_ticks_ = 0;
   /// The delay that the next command is expected to have.
@@ -145,6 +117,9 @@ class RoverMotion {
   Tick tick_;
   uint64_t step_count_ = 0;
   std::optional<double> view_heading_;
+  /// Of the newest view that had the rover.
+  uint64_t heading_step_count_ = 0;
+  bool is_revolution_count_known_ = true;
   /// Until this is set, all commands are brakes.
   std::optional<Pose> target_;
   protocol::RoverState reading_;

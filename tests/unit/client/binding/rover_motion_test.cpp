@@ -1,7 +1,6 @@
 #include "client/binding/rover_motion.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <deque>
@@ -69,6 +68,7 @@ class MotionTest {
   }
 
   /// Returns the status, or "endless". After "ok", checks that the rover rests in the target pose.
+  /// So it does, except for whole revolutions, after a snapshot has interrupted a turn.
   std::string_view run_motion(const MotionRequest& request, const Network& network = {}) {
     RoverMotion motion(request);
     std::mt19937 random(network.delay_ticks);
@@ -77,6 +77,8 @@ class MotionTest {
     std::vector<std::tuple<Tick, uint64_t, uint32_t>> views;
     const protocol::RoverState start = reading_;
     const double start_heading = heading_;
+    has_skipped_motion_steps = false;
+    int command_count = 0;
     for (tick_count = 0; !motion.get_end_status() && tick_count < 100'000; ++tick_count) {
       const view::View& view = producer_.get_view();
       if (network.skips_frames) {
@@ -99,7 +101,10 @@ class MotionTest {
             due_count = outage_end;
           }
           drive.emplace(due_count, *command);
+          ++command_count;
         }
+      } else if (network.skips_frames && command_count > 1) {
+        has_skipped_motion_steps = true;
       }
       std::vector<world::Command> commands = get_disturbance(tick_count);
       if (drive && drive->first == tick_count) {
@@ -108,8 +113,10 @@ class MotionTest {
       }
       run_tick(commands);
     }
-    if (motion.get_end_status() == "ok" && starts_at_rest) {
-      check_pose(request, start, start_heading, network.skips_frames && !request.is_turn);
+    const bool is_interrupted = network.skips_frames && motion.get_end_status() == "interrupted";
+    if ((motion.get_end_status() == "ok" || is_interrupted) && starts_at_rest) {
+      check_pose(request, start, start_heading,
+                 is_interrupted || (network.skips_frames && !request.is_turn));
     }
     return motion.get_end_status().value_or("endless");
   }
@@ -120,6 +127,8 @@ class MotionTest {
   bool starts_at_rest = true;
   /// Of the last motion.
   int tick_count = 0;
+  /// A snapshot skipped steps after the motion's initial brake.
+  bool has_skipped_motion_steps = false;
 
   [[nodiscard]] double get_degrees() const { return heading_ / kDegree; }
 
@@ -163,7 +172,8 @@ void expect_arrivals(const Network& network) {
       SCOPED_TRACE(describe_motion(request, damping, network));
       MotionTest test(damping);
       EXPECT_EQ(test.run_motion(make_turn(40)), "ok");
-      EXPECT_EQ(test.run_motion(request, network), "ok");
+      const std::string_view status = test.run_motion(request, network);
+      EXPECT_EQ(status, request.is_turn && test.has_skipped_motion_steps ? "interrupted" : "ok");
     }
   }
 }
@@ -190,7 +200,7 @@ TEST(RoverMotionFaults, ArrivesThroughAnOutage) {
   }
 }
 
-TEST(RoverMotionFaults, SnapshotAddsNoRevolutionOnAnyFloor) {
+TEST(RoverMotionFaults, TurnThroughASnapshotReachesItsHeadingOnAnyFloor) {
   for (const double damping : {0.0, 0.05, 0.3, 0.7, 2.0, 10.0, 30.0}) {
     for (const int degrees : {200, 900, -900}) {
       for (const int outage_start : {5, 10, 15, 25, 50}) {
@@ -199,8 +209,8 @@ TEST(RoverMotionFaults, SnapshotAddsNoRevolutionOnAnyFloor) {
             const Network network{delay_ticks, 0, outage_start, outage_ticks, true};
             SCOPED_TRACE(describe_motion(make_turn(degrees, 360), damping, network));
             MotionTest test(damping);
-            EXPECT_EQ(test.run_motion(make_turn(degrees, 360), network), "ok");
-            EXPECT_NEAR(test.get_degrees(), degrees, 0.2);
+            const std::string_view status = test.run_motion(make_turn(degrees, 360), network);
+            EXPECT_EQ(status, test.has_skipped_motion_steps ? "interrupted" : "ok");
           }
         }
       }
@@ -208,18 +218,29 @@ TEST(RoverMotionFaults, SnapshotAddsNoRevolutionOnAnyFloor) {
   }
 }
 
-/// A known issue: a snapshot has the rover's angle, but not the revolutions that a push has added.
-TEST(RoverMotionFaults, SnapshotAddsNoRevolutionAfterAPush) {
-  MotionTest test;
+TEST(RoverMotionFaults, TurnThatIsPushedInAnOutageSucceedsOnlyWithAKnownRevolutionCount) {
+  for (const bool skips_frames : {false, true}) {
+    for (const int torque : {-40, -15, 15, 40}) {
+      SCOPED_TRACE(fmt::format("skips_frames={} torque={}", skips_frames, torque));
+      MotionTest test;
+      test.get_disturbance = [&](int tick_index) {
+        const world::ForceCommand force{.torque = physics::to_force(torque), .duration_ticks = 60};
+        return std::vector<world::Command>(tick_index == 100 ? 1 : 0, force);
+      };
+      EXPECT_EQ(test.run_motion(make_turn(900, 360), {4, 0, 25, 300, skips_frames}),
+                skips_frames ? "interrupted" : "ok");
+    }
+  }
+}
+
+TEST(RoverMotionFaults, TurnToAHeadingSucceedsThroughASnapshot) {
+  MotionTest test(0);
   test.starts_at_rest = false;
-  test.get_disturbance = [](int tick_index) {
-    const world::ForceCommand force{.torque = physics::to_force(15), .duration_ticks = 60};
-    return std::vector<world::Command>(tick_index == 100 ? 1 : 0, force);
-  };
-  const Network network{
-      .delay_ticks = 4, .outage_start = 25, .outage_ticks = 300, .skips_frames = true};
-  ASSERT_EQ(test.run_motion(make_turn(900, 360), network), "ok");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(test.get_degrees(), 900, 0.2), "get_degrees");
+  MotionRequest request = make_turn(170);
+  request.is_heading = true;
+  EXPECT_EQ(test.run_motion(request, {4, 0, 25, 300, true}), "ok");
+  EXPECT_TRUE(test.has_skipped_motion_steps);
+  EXPECT_NEAR(std::remainder(test.get_degrees(), 360), 170, 0.2);
 }
 
 TEST(RoverMotionFaults, DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt) {
@@ -242,6 +263,21 @@ TEST(RoverMotionFaults, DriveOnTheGroundOfASideViewArrivesUnlessAWallStopsIt) {
   }
 }
 
+TEST(RoverMotionFaults, DriveOnTheGroundOfASideViewArrivesFromAFastStart) {
+  for (const int delay_ticks : {1, 12, 30}) {
+    SCOPED_TRACE(fmt::format("delay_ticks={}", delay_ticks));
+    MotionTest test(0, R"("gravity": [0, -9.8], "bodies": [
+        {"type": "static", "size": [40, 1], "position": [0, -0.81]}])");
+    test.starts_at_rest = false;
+    const physics::Fixed speed = physics::to_fixed(3);
+    for (int index = 0; index < 30; ++index) {
+      test.run_tick(
+          {world::DriveCommand{.left_speed = speed, .right_speed = speed, .duration_ticks = 60}});
+    }
+    EXPECT_EQ(test.run_motion(make_drive(1), {.delay_ticks = delay_ticks}), "ok");
+  }
+}
+
 TEST(RoverMotionFaults, DriveThatCannotRestOnASlopeEndsBeforeItsTimeout) {
   for (const int gravity : {1, -1, -5}) {
     for (const int delay_ticks : {1, 2, 6}) {
@@ -254,6 +290,17 @@ TEST(RoverMotionFaults, DriveThatCannotRestOnASlopeEndsBeforeItsTimeout) {
         // The timeout exceeds 600 ticks.
         EXPECT_LE(test.tick_count, 300);
       }
+    }
+  }
+}
+
+TEST(RoverMotionFaults, DriveOnASlopeThatNoBrakeHoldsIsBlockedWithinTwentyPeriods) {
+  for (const int delay_ticks : {12, 30}) {
+    for (const double distance : {0.05, -0.3, 1.0}) {
+      SCOPED_TRACE(fmt::format("delay_ticks={} distance={}", delay_ticks, distance));
+      MotionTest test(2, R"("gravity": [-5, 0], "bodies": [])");
+      EXPECT_EQ(test.run_motion(make_drive(distance), {.delay_ticks = delay_ticks}), "blocked");
+      EXPECT_LE(test.tick_count, 20 * delay_ticks);
     }
   }
 }
