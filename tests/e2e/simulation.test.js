@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { connect } from "node:net";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createSimulation, joinArena, Robot } from "tickarena";
 import { getRepositoryPath, startCluster } from "./cluster.js";
 import { startFaultProxy } from "./fault_proxy.js";
@@ -129,6 +130,28 @@ test("time passes only in a step, a wait or an awaited outcome", async () => {
   await assert.rejects(createSimulation({ kind: "mace" }), /line 1: kind/);
   simulation.close();
   assert.throws(() => simulation.step(), /closed/);
+});
+
+test("a wait for step() ends with its tick, whatever the wall clock shows", async () => {
+  const simulation = await createSimulation(EMPTY_SCENE, { stepsOnWait: false });
+  for (const startWait of [
+    () => simulation.waitForTick(2),
+    () => simulation.waitForSteps(2),
+    () => simulation.waitForInputDeadline(),
+  ]) {
+    await sleep(100);
+    let [stepCount, hasEnded] = [0, false];
+    startWait().then(() => (hasEnded = true));
+    for (; !hasEnded; stepCount++) {
+      simulation.step();
+      await new Promise(setImmediate);
+    }
+    assert.equal(stepCount, 2);
+  }
+  const wait = simulation.waitForTick();
+  simulation.close();
+  await assert.rejects(wait, { code: "unavailable" });
+  await assert.rejects(simulation.waitForTick(), { code: "unavailable" });
 });
 
 test("a sensor read renews the wheel speeds", async () => {

@@ -286,3 +286,16 @@ console.log("run${run}", callCount);`;
   // In each of six steps, 16 calls end at once and the next one waits.
   assert.deepEqual(outputs, ["102", "102"]);
 });
+
+test("the input deadline in practice is two ticks away, however long the program computes", async (t) => {
+  const page = await openPracticeEditor(t);
+  const source = `const tickCounts = new Set();
+for (let index = 0; index < 40; index++) {
+  const { tick } = arena.tickInfo;
+  for (const start = Date.now(); Date.now() < start + (index % 4) * 40; );
+  await arena.waitForInputDeadline();
+  tickCounts.add(arena.tickInfo.tick - tick);
+}
+console.log("counts", [...tickCounts].join());`;
+  assert.equal((await runProgram(page, source, "counts")).split("\n")[0], "counts 2");
+});

@@ -14,4 +14,6 @@ Timers of the wall clock, such as `setTimeout()`, still let steps pass.
 in the tick of their call, further ones now follow the next step (not `waitForTick()`, which skips ticks after a delay, so 3 of 10 runs differed).
 And `arena.stepCount` continued through the reset: a program's views now omit the steps before its run.
 
-**Tests.** In `web_languages.test.js`: "in practice ends where it does offline", for JavaScript and Python, "a loop of calls that need no step" and "each run in practice starts at the step count".
+`waitForInputDeadline()` still used that `waitForTick()`, and took 2 to 11 ticks. A simulation's waits now count tick events, as those of a program's worker do, and read no clock.
+
+**Tests.** "a wait for step()" in `simulation.test.js`. In `web_languages.test.js`: "in practice ends where it does offline", for JavaScript and Python, "the input deadline in practice", "a loop of calls that need no step" and "each run in practice starts at the step count".

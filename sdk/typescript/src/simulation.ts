@@ -1,7 +1,7 @@
 import { Arena } from "./arena.js";
 import { SimulationConnection } from "./simulation_connection.js";
 import { type CommandOutcome, type SensorReading, TickarenaError, type TickInfo } from "./types.js";
-import { checkNumber } from "./waits.js";
+import { checkNumber, waitForTickEvents } from "./waits.js";
 import { WasmInstance } from "./wasm.js";
 
 /** No scheduled command can end a wait later than this. */
@@ -85,7 +85,7 @@ export class Simulation extends Arena {
   }
 
   override async waitForTick(tickCount = 1): Promise<TickInfo> {
-    return this.options.stepsOnWait ? this.step(tickCount) : super.waitForTick(tickCount);
+    return this.options.stepsOnWait ? this.step(tickCount) : waitForTickEvents(this, tickCount);
   }
 
   override async waitForInputDeadline(): Promise<void> {

@@ -8,6 +8,12 @@ interface TickSource {
   waitForTick(tickCount: number): Promise<TickInfo>;
 }
 
+interface TickEventSource {
+  readonly status: string;
+  readonly tickInfo: TickInfo;
+  on(name: "tick" | "close", listener: () => void): () => void;
+}
+
 export function checkNumber(name: string, value: unknown): void {
   if (typeof value !== "number" || Number.isNaN(value)) {
     const text = typeof value === "string" ? JSON.stringify(value) : String(value);
@@ -22,6 +28,30 @@ export function checkEventName(name: string): void {
       `event=${name} must be one of ${EVENT_NAMES.join(", ")}`,
     );
   }
+}
+
+/** Resolves within the event of the last of `tickCount` ticks. Unlike Arena, it reads no clock. */
+export function waitForTickEvents(source: TickEventSource, tickCount: number): Promise<TickInfo> {
+  checkNumber("tickCount", tickCount);
+  let [previousTick, remainingCount] = [source.tickInfo.tick, tickCount];
+  return new Promise((resolve, reject) => {
+    const rejectWait = () => reject(new TickarenaError("unavailable", "the client is closed"));
+    if (source.status === "closed") {
+      return rejectWait();
+    }
+    const removeCloseListener = source.on("close", rejectWait);
+    const removeListener = source.on("tick", () => {
+      const { tick } = source.tickInfo;
+      // The snapshot of a new log generation may go back, and counts as one tick.
+      remainingCount -= Math.max(1, tick - previousTick);
+      previousTick = tick;
+      if (remainingCount <= 0) {
+        removeListener();
+        removeCloseListener();
+        resolve(source.tickInfo);
+      }
+    });
+  });
 }
 
 export async function waitForSteps(source: TickSource, stepCount: number): Promise<TickInfo> {

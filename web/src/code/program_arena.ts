@@ -9,7 +9,12 @@ import {
   WorldView,
 } from "tickarena";
 import { copyCommandOptions } from "../../../sdk/typescript/src/command_options";
-import { checkEventName, checkNumber, waitForSteps } from "../../../sdk/typescript/src/waits";
+import {
+  checkEventName,
+  checkNumber,
+  waitForSteps,
+  waitForTickEvents,
+} from "../../../sdk/typescript/src/waits";
 import {
   type ArenaFields,
   FORWARDED_METHODS,
@@ -70,7 +75,9 @@ interface SharedState {
 
 /** The SDK's Arena as a program sees it: queries read a copy of the view, and the page sends commands. */
 export class ProgramArena extends WorldView {
+  declare readonly status: ArenaFields["status"];
   declare readonly stepCount: number;
+  declare readonly tickInfo: TickInfo;
   private isClosed = false;
   /** Of this client's last enableSensors(), unless it has disabled the sensors since. */
   private sensorParameters?: string;
@@ -163,26 +170,7 @@ export class ProgramArena extends WorldView {
   }
 
   waitForTick(tickCount = 1): Promise<TickInfo> {
-    checkNumber("tickCount", tickCount);
-    let [previousTick, remainingCount] = [this.shared.view.fields.tickInfo.tick, tickCount];
-    return new Promise((resolve, reject) => {
-      const rejectWait = () => reject(new TickarenaError(CLOSURE.code, CLOSURE.message));
-      if (this.isClosed) {
-        return rejectWait();
-      }
-      const removeCloseListener = this.on("close", rejectWait);
-      const removeListener = this.on("tick", () => {
-        const { tick } = this.shared.view.fields.tickInfo;
-        // The snapshot of a new log generation may go back, and counts as one tick.
-        remainingCount -= Math.max(1, tick - previousTick);
-        previousTick = tick;
-        if (remainingCount <= 0) {
-          removeListener();
-          removeCloseListener();
-          resolve(this.shared.view.fields.tickInfo);
-        }
-      });
-    });
+    return waitForTickEvents(this, tickCount);
   }
 
   waitForSteps(stepCount = 1): Promise<TickInfo> {

@@ -221,7 +221,6 @@ export class ProgramRun {
       this.arena.tickInfo.tick === tick &&
       ++this.immediateResultCount > IMMEDIATE_RESULT_COUNT_MAX
     ) {
-      // Arena.waitForTick() would skip ticks according to the wall clock.
       return void this.nextTickResults.push(message);
     }
     this.results.push(message);
