@@ -84,6 +84,11 @@ MicroPython also forgets the order of a dictionary's keys, and of equal items in
 |---|---|
 | A subclass of `dict` with a list of keys | Failed: `json.dumps()` wrote single quotes, and `copy.deepcopy()` and `%` refused it |
 | `OrderedDict` everywhere | It searches its keys one by one: 10,000 insertions took 0.6 s and 100,000 took 45 s, against 0.14 s |
-| `OrderedDict` unless a name's uses cannot show the order | Chosen. `print()` then shows `OrderedDict({...})`. Two of them are equal only in the same order, so `==` gets a plain copy |
+| `OrderedDict` unless a name's uses cannot show the order | Removed. It printed as `OrderedDict({...})` and was equal only in the same order, so comparisons, searches and `type()` were rewritten. Keyword arguments needed a record of each call. Each independent test found further cases |
+| A copy of `math.__dict__`, which is an ordered `dict` | Prints and compares correctly, but leaves keyword arguments, `json.loads()`, `copy.deepcopy()` and subclasses unordered |
+| Patch the constant in `mp_map_init()` that gives each dictionary its flags | Everything is ordered, but so is the interpreter's table of JavaScript proxies: 30,000 sensor reads took 14.7 s instead of 3.9 s |
+| Patch it to read the flags from memory, and set them after the start | Chosen: 3.6 s. The patch has 14 bytes, the package's version is pinned, and a file without that code is refused. A table whose name's uses cannot show the order is still a hash table |
+| Build MicroPython with that change | Not built: it needs Emscripten, and vendored sources |
+| The built-in sort on pairs of key and index | Removed: unstable for objects that define only `<`. A merge sort in Python takes 1.4 s instead of 0.2 s for 50,000 random keys |
 
 Downloads on demand, in the gzip copies that the gateway now sends: Python 254 kB (interpreter 192, runtime 62); blocks 197 kB.

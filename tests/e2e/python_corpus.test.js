@@ -100,6 +100,21 @@ print(gc.mem_alloc())`;
   assert.ok(byteCount < 8e6, `byteCount=${byteCount}`);
 });
 
+const libraryTodo =
+  "known issue: MicroPython's built-in functions and modules differ from CPython's";
+for (const [expression, expected] of [
+  ['f"{8.2}"', "8.2"],
+  ['f"{2.5:.0f}"', "2"],
+  ['"é".upper()', "É"],
+  ["range(3) == range(3)", "True"],
+  ['bool(__import__("re").match("a{2}", "aa"))', "True"],
+]) {
+  test(`${expression} gives ${expected} or an error`, { todo: libraryTodo }, async () => {
+    const { lines, lineNumber } = await runInPageRuntime(`print(${expression})`);
+    assert.ok(lineNumber === 1 || lines[0] === expected, `lines=${lines}`);
+  });
+}
+
 const depthTodo = "known issue: the page's Python has a lower recursion limit than CPython";
 test("a function that waits recurses 500 deep", { todo: depthTodo }, async () => {
   const source = `def visit_cell(depth):

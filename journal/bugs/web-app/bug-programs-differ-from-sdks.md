@@ -4,15 +4,16 @@
 
 **Cause.** MicroPython passes keyword arguments in a hash table and has a lower recursion limit than CPython. The `arena` of a program is a separate class without that method.
 
-**Fix.** The page forwards that method. In a program with `**keywords` or `dict(key=value)`, each call records its names as it evaluates its arguments, and the callee orders its table by the
-latest record. A lambda has no statement for that, and a generator runs it too late. `print(*d)` had also counted as a use that ignores the order.
+**Fix.** The page forwards that method. Every dictionary of the interpreter is now ordered, so the rewriter no longer records keyword arguments or converts operands;
+[beginners-api.md](../../beginners-api.md#python-without-await) has the attempts. The `pystack` has 4,096 words instead of 2,048.
 
-**Regression.** An independent test found that `**keywords` printed as `OrderedDict` after a `pop()`, `return` or `**`, and that recursion through it failed at depth 98 instead of 112, because
-recording enlarges each frame. Now a function orders them only if it iterates them or does nothing but forward them, and the `pystack` has 4,096 words instead of 2,048 (depth 132).
-Keywords that are returned or stored keep MicroPython's order. The corpus's worker had dropped the runtime's options, `pystack` included, and now passes them.
+**Later finds.** An independent test showed that a loop over a `defaultdict` never ended, that `reversed()` of a dictionary gave its values, and that `round(8.2, 1)` printed
+16 digits. The first is now an error with its line: as a subclass of `dict`, it would make `dict(counts)` take its keys for entries. The others are corrected, the last only for arguments of `print()`.
+
+**Open.** The rest of MicroPython's library differs in ways that no list can exhaust. Only CPython would end that, at 6.4 MB instead of 0.25 MB for each student.
 
 **Failed attempt.** A larger `pystack` leaves the depth of a plain function at about 150, so that limit is probably the C stack's, which the npm build fixes.
 Running nested coroutines from a list would help only functions that wait, and was not built.
 
-**Tests.** The three programs about "keyword arguments" in `python_corpus.txt`, and "JavaScript can wait for the input deadline" in `web_languages.test.js`.
-Expected to fail: "a function that waits recurses 500 deep" in `python_corpus.test.js`.
+**Tests.** The programs about keyword arguments, dictionaries and order in `python_corpus.txt`, and "JavaScript can wait for the input deadline" in `web_languages.test.js`.
+Expected to fail: "a function that waits recurses 500 deep" and five expressions in `python_corpus.test.js`.

@@ -386,12 +386,11 @@ world::DriveCommand RoverMotion::make_drive(const Speeds& speeds) {
   const double friction_speed =
       speeds.forward != 0 && std::abs(speeds.forward) <= kFloorSpeedMin ? friction_speed_ : 0;
   const double forward = speeds.forward + std::copysign(friction_speed, speeds.forward);
-  drive_ = {
-      .sent_tick = tick_,
-      .sent_step_count = step_count_,
-      .speeds = speeds,
-      .duration_ticks = static_cast<uint8_t>(std::ceil(duration_ticks)),
-      .friction_speed = friction_speed};
+  drive_ = {.sent_tick = tick_,
+            .sent_step_count = step_count_,
+            .speeds = speeds,
+            .duration_ticks = static_cast<uint8_t>(std::ceil(duration_ticks)),
+            .friction_speed = friction_speed};
   return {.left_speed = physics::to_fixed(forward - speeds.turn * kHalfTrackM),
           .right_speed = physics::to_fixed(forward + speeds.turn * kHalfTrackM),
           .duration_ticks = drive_->duration_ticks};

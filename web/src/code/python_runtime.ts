@@ -2,7 +2,7 @@
 import { loadMicroPython } from "@micropython/micropython-webassembly-pyscript/micropython.mjs";
 import type { Robot } from "tickarena";
 import type { RobotSensors } from "../../../sdk/typescript/src/robot";
-import { keepOrder, ORDERING_IMPORTS } from "./python_ordering";
+import { keepOrder, ORDERING_IMPORTS, patchInterpreter } from "./python_ordering";
 import { PythonSource } from "./python_syntax";
 import { describeWaitError, insertAwaits, WAIT_IMPORTS } from "./python_waits";
 import { convertToPython, ROBOT_ACTIONS, ROBOT_SENSORS } from "./robot_methods";
@@ -18,7 +18,7 @@ const MODULES = import.meta.glob<string>("./python/*.py", {
 });
 const PRELUDE = `__import__("time")
 __import__("functools").partial = __import__("_waits").make_partial
-from tickarena import input, robot
+from tickarena import input, print, robot
 ${WAIT_IMPORTS}
 ${ORDERING_IMPORTS}`;
 
@@ -54,7 +54,7 @@ async function runPython(
   // The loader takes only a URL, and the sandbox has no network.
   const fetch = self.fetch.bind(self);
   const headers = { "Content-Type": "application/wasm" };
-  self.fetch = () => Promise.resolve(new Response(wasmFile, { headers }));
+  self.fetch = () => Promise.resolve(new Response(patchInterpreter(wasmFile), { headers }));
   const python = await loadMicroPython({
     url: "micropython.wasm",
     // In words, twice the default, because the inserted helpers enlarge a function's frame.

@@ -1,116 +1,109 @@
 """Python's order of a dictionary's keys and of equal items in a sort. See python_ordering.ts."""
 
 import builtins
-from collections import OrderedDict
+import collections
+
+import uctypes
 
 if False:  # MicroPython ignores annotations, and has no module `typing`.
-    from typing import Callable, Iterable
+    from typing import Callable, Iterable, Iterator
 
-# Of the nested containers whose order a comparison ignores. They may form a cycle.
-_DEPTH_MAX = 6
+# The flags of each new mp_map_t, at the address that patchInterpreter() has chosen. The
+# interpreter's own tables already exist, and remain hash tables.
+_map_flags = uctypes.bytearray_at(32, 1)
+_HASH_TABLE_FLAGS = 1
+_ORDERED_FLAGS = 5
+_map_flags[0] = _ORDERED_FLAGS
 
-# For each call site, the names of each of its keyword arguments and `**` mappings.
-_site_names: "dict[int, dict[int, list]]" = {}
-# Of the call that has evaluated a keyword argument last, which is the next to begin.
-_current_site = 0
 
-
-def make_dict(entries: "list[tuple]") -> OrderedDict:
+def make_dict(entries: "list[tuple]") -> dict:
     """`{}` and a trailing comma give an empty entry."""
-    return OrderedDict([entry for entry in entries if entry])
+    return dict(filter(None, entries))
 
 
-def make_dict_from_keys(keys: "Iterable", value: object = None) -> OrderedDict:
-    return OrderedDict([(key, value) for key in keys])
+def make_hash_table(entries: "Iterable[tuple]") -> dict:
+    """As make_dict(), but the result has no order, and finds a key in constant time."""
+    _map_flags[0] = _HASH_TABLE_FLAGS
+    table: dict = {}
+    _map_flags[0] = _ORDERED_FLAGS
+    table.update(filter(None, entries))
+    return table
 
 
-def record_keyword(site: int, index: int, name: "str | None", value: "Iterable") -> object:
-    """Returns `value`, a call's keyword argument at `index`. `name` is None for `**value`."""
-    global _current_site
-    _current_site = site
-    _site_names.setdefault(site, {})[index] = [name] if name else list(value)
-    return value
+class _DefaultDict(collections.defaultdict):
+    """A loop over MicroPython's defaultdict would insert the keys 0, 1, ... without end."""
+
+    def __init__(self, default_factory: "Callable | None" = None, **values: object) -> None:
+        self.default_factory = default_factory
+        self.d = make_hash_table(values.items())
+
+    def __len__(self) -> int:
+        return len(self.d)
+
+    def __iter__(self) -> "Iterator":
+        raise TypeError("a defaultdict in the page is not iterable; use a dict and setdefault()")
 
 
-def order_keywords(keywords: dict) -> OrderedDict:
-    """MicroPython passes `keywords` in a hash table."""
-    groups = builtins.sorted(_site_names.get(_current_site, {}).items())
-    names = [name for _, group in groups for name in group if name in keywords]
-    return OrderedDict([(name, keywords[name]) for name in names + list(keywords)])
+setattr(collections, "defaultdict", _DefaultDict)
 
 
-def call_dict(*values: "Iterable", **keywords: object) -> OrderedDict:
-    ordered_keywords = order_keywords(keywords)
-    result = OrderedDict(*values)
-    result.update(ordered_keywords)
-    return result
+class _SetView:
+    """The result of keys() or items(), which MicroPython would compare by identity."""
 
+    def __init__(self, view: "Iterable") -> None:
+        self.view = view
 
-def has_dict(value: object, depth: int = _DEPTH_MAX) -> bool:
-    kind = type(value)
-    if depth > 0 and (kind is list or kind is tuple):
-        for item in value:
-            if has_dict(item, depth - 1):
-                return True
-    return kind is dict or kind is OrderedDict
+    def __iter__(self) -> "Iterator":
+        return iter(self.view)
 
+    def __len__(self) -> int:
+        return len(self.view)
 
-def drop_order(value: object, depth: int = _DEPTH_MAX) -> object:
-    """An OrderedDict equals only another one, and only in the same order."""
-    if depth == 0 or not has_dict(value, depth):
-        return value
-    if isinstance(value, dict):
-        return {key: drop_order(item, depth - 1) for key, item in value.items()}
-    return type(value)([drop_order(item, depth - 1) for item in value])
-
-
-class _SearchKey:
-    def __init__(self, value: object) -> None:
-        self.value = drop_order(value)
+    def __repr__(self) -> str:
+        return repr(self.view)
 
     def __eq__(self, other: object) -> bool:
-        return self.value == drop_order(other)
+        is_set = isinstance(other, (_SetView, set, frozenset))
+        return is_set and len(self) == len(other) and all(item in other for item in self)
 
 
-def _make_search_key(value: object) -> object:
-    return _SearchKey(value) if has_dict(value) else value
+def reversed(items: "Iterable") -> "Iterator":
+    """MicroPython would take a dictionary for a sequence."""
+    return builtins.reversed(list(items) if isinstance(items, (dict, _SetView)) else items)
 
 
-class _Sequence:
-    def __init__(self, items: "list | tuple") -> None:
-        self.items = items
-
-    def __contains__(self, value: object) -> bool:
-        return _make_search_key(value) in self.items
-
-
-def make_searchable(container: object) -> object:
-    """Returns what takes the place of the right operand of `in`."""
-    return _Sequence(container) if type(container) in (list, tuple) else container
-
-
-def get_search_method(target: object, name: str) -> "Callable":
-    method = getattr(target, name)
-    if type(target) not in (list, tuple):
-        return method
-    return lambda value, *bounds: method(_make_search_key(value), *bounds)
-
-
-def get_type(*values: object) -> type:
-    kind = type(*values)
-    return dict if kind is OrderedDict else kind
+def _sort_indices(indices: "list[int]", keys: list) -> "list[int]":
+    """A stable merge sort by `keys[index]`, which needs only `<`."""
+    if len(indices) < 2:
+        return indices
+    left = _sort_indices(indices[: len(indices) // 2], keys)
+    right = _sort_indices(indices[len(left) :], keys)
+    if not keys[right[0]] < keys[left[-1]]:
+        return left + right
+    merged, left_index = [], 0
+    for index in right:
+        while left_index < len(left) and not keys[index] < keys[left[left_index]]:
+            merged.append(left[left_index])
+            left_index += 1
+        merged.append(index)
+    return merged + left[left_index:]
 
 
 def sorted(items: "Iterable", *, key: "Callable | None" = None, reverse: bool = False) -> list:
-    if key is None:
-        return builtins.sorted(items, reverse=reverse)
-    sign = -1 if reverse else 1
-    entries = [(key(item), sign * index, item) for index, item in enumerate(items)]
-    return [entry[2] for entry in builtins.sorted(entries, reverse=reverse)]
+    values = list(items)
+    keys = values if key is None else [key(value) for value in values]
+    step = -1 if reverse else 1
+    indices = _sort_indices(list(range(len(values)))[::step], keys)
+    return [values[index] for index in indices[::step]]
 
 
-def get_sort_method(target: object) -> "Callable":
+def get_method(target: object, name: str) -> "Callable":
+    """`name` is "sort", "keys" or "items"."""
+    method = getattr(target, name)
+
     def sort_list(**options: object) -> None:
         target[:] = sorted(target, **options)
 
-    return sort_list if type(target) is list else target.sort
+    if name == "sort":
+        return sort_list if type(target) is list else method
+    return (lambda: _SetView(method())) if type(target) is dict else method
