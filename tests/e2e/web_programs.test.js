@@ -495,10 +495,11 @@ test("a program gets the status closed, and the SDK's constants and error class"
     arena.on("status", (status) => console.log(status));
     arena.close();
     arena.close();
-    console.log(await arena.waitForTick().catch((error) => error instanceof TickarenaError));`;
+    console.log(await arena.waitForTick().catch((error) => error instanceof TickarenaError));
+    try { arena.on("tock"); } catch (error) { console.log(error instanceof TickarenaError); }`;
   assert.equal(
     await runProgram(await openCodePanel(t), source),
-    "static distance circle\nclosed\nclose\ntrue\nFinished.",
+    "static distance circle\nclosed\nclose\ntrue\ntrue\nFinished.",
   );
 });
 

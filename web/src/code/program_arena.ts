@@ -8,13 +8,13 @@ import {
   type Vector,
   WorldView,
 } from "tickarena";
-import { copyCommandOptions } from "../../../sdk/typescript/src/command_options";
+import { copyCommandOptions } from "../../../sdk/typescript/dist/command_options";
 import {
   checkEventName,
   checkNumber,
   waitForSteps,
   waitForTickEvents,
-} from "../../../sdk/typescript/src/waits";
+} from "../../../sdk/typescript/dist/waits";
 import {
   type ArenaFields,
   FORWARDED_METHODS,

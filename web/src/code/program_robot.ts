@@ -1,5 +1,5 @@
 import { Robot } from "tickarena";
-import type { RobotArena } from "../../../sdk/typescript/src/robot";
+import type { RobotArena } from "../../../sdk/typescript/dist/robot";
 import { ROBOT_ACTIONS, ROBOT_SENSORS } from "./robot_methods";
 
 /**

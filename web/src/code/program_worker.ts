@@ -12,7 +12,7 @@ import {
   TickarenaError,
   TICKS_PER_SECOND,
 } from "tickarena";
-import { type RobotArena, RobotSensors } from "../../../sdk/typescript/src/robot";
+import { type RobotArena, RobotSensors } from "../../../sdk/typescript/dist/robot";
 import { formatValue } from "./format_value";
 import { ProgramArena } from "./program_arena";
 import { LINE_LENGTH_MAX, ProgramOutput } from "./program_output";

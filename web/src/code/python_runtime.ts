@@ -1,7 +1,7 @@
 // Runs a Python program in the program worker, which evaluates this script on demand.
 import { loadMicroPython } from "@micropython/micropython-webassembly-pyscript/micropython.mjs";
 import type { Robot } from "tickarena";
-import type { RobotSensors } from "../../../sdk/typescript/src/robot";
+import type { RobotSensors } from "../../../sdk/typescript/dist/robot";
 import { keepOrder, ORDERING_IMPORTS, patchInterpreter } from "./python_ordering";
 import { PythonSource } from "./python_syntax";
 import { describeWaitError, insertAwaits, WAIT_IMPORTS } from "./python_waits";

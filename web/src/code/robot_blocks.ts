@@ -1,7 +1,7 @@
 // The blocks for the methods of Robot, their JavaScript, and the toolbox.
 import * as Blockly from "blockly/core";
 import { javascriptGenerator, Order } from "blockly/javascript";
-import { COLOR_NAMES } from "../../../sdk/typescript/src/robot";
+import { COLOR_NAMES } from "../../../sdk/typescript/dist/robot";
 
 const [MOTION_HUE, SENSOR_HUE, CONTROL_HUE] = [215, 185, 35];
 
