@@ -7,3 +7,6 @@ since TLS handshakes yield the CPU to running classes. IPv6 played no part.
 
 **Fix.** The warm-up lasts until a second before the end, or 20 s, and the two shortest classes run for 10 s. Clients arrive as fast as before. Refusals and violations count during
 the warm-up too, and a student who never joins still fails the run.
+
+**Result.** With two runs on one core, 7 of 16 failed before and none of 16 after. With three, 4 of 9 still fail: a saturated core completes about three handshakes per second,
+and a student waits behind the spectators. The runner gives each of these tests two cores.

@@ -34,6 +34,7 @@ PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Te
       arena_service_(context_, live_arenas_, archiver_, bulk_proposer_, save_ages, index_builder_),
       deadline_(node.environment.get_time()),
       load_measured_at_(deadline_) {
+  context_.prepare_wake = [this](ArenaId arena_id) { return archiver_.prepare_wake(arena_id); };
   for (const auto& [arena_id, arena] : state.get_arenas()) {
     // An incomplete restore ignores replica changes, so a LiveArena would wait for one forever.
     if (arena.missing_blob_count() == 0 && (arena.is_awake() || runs_without_clients(arena))) {

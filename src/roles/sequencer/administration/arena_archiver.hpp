@@ -28,6 +28,7 @@ class ArenaArchiver {
   /// that wakes must call it again. Returns false, and drops `request`, if too many are waiting. If
   /// the object store fails, a non-empty `on_failed` runs instead.
   [[nodiscard]] bool defer_request(ArenaId arena_id, Task request, FailureHandler on_failed = {});
+  [[nodiscard]] bool prepare_wake(ArenaId arena_id) { return prefetcher_.prepare_wake(arena_id); }
   /// Follows an applied archival or load, whether or not it had an effect.
   void finish_change(ArenaId arena_id);
 

@@ -42,6 +42,16 @@ bool WakePrefetcher::is_ready(ArenaId arena_id) const {
              : list_stored_blobs(*arena, /*are_wake_blobs=*/true).empty();
 }
 
+bool WakePrefetcher::prepare_wake(ArenaId arena_id) {
+  if (is_ready(arena_id)) {
+    return true;
+  }
+  if (prefetches_.try_emplace(arena_id).second) {
+    read_wake_blobs(arena_id);
+  }
+  return false;
+}
+
 bool WakePrefetcher::defer_request(ArenaId arena_id, Request request) {
   if (request_count_ >= kPrefetchRequestCountMax) {
     return false;
@@ -54,10 +64,14 @@ bool WakePrefetcher::defer_request(ArenaId arena_id, Request request) {
     prefetch.requests.push_back(std::move(request));
   }
   if (is_new) {
-    read_blobs(arena_id,
-               list_stored_blobs(*context_.state.find_arena(arena_id), /*are_wake_blobs=*/true));
+    read_wake_blobs(arena_id);
   }
   return true;
+}
+
+void WakePrefetcher::read_wake_blobs(ArenaId arena_id) {
+  read_blobs(arena_id,
+             list_stored_blobs(*context_.state.find_arena(arena_id), /*are_wake_blobs=*/true));
 }
 
 void WakePrefetcher::read_blobs(ArenaId arena_id, const std::vector<uint64_t>& blob_ids) {

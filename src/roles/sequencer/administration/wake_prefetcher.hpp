@@ -22,6 +22,9 @@ class WakePrefetcher {
 
   /// False if the arena needs stored blobs that have not been read, or found lost, recently.
   [[nodiscard]] bool is_ready(ArenaId arena_id) const;
+  /// Returns is_ready(), and starts the missing reads. For a wake that no request waits for, as
+  /// after a student's removal, which must not depend on the object store.
+  [[nodiscard]] bool prepare_wake(ArenaId arena_id);
   /// Runs `request` after the reads, or after the delay that follows their failure. It must then
   /// check is_ready() again. Returns false, and drops `request`, if too many are waiting.
   [[nodiscard]] bool defer_request(ArenaId arena_id, Request request);
@@ -39,6 +42,7 @@ class WakePrefetcher {
     Instant end_time = kNever;
   };
 
+  void read_wake_blobs(ArenaId arena_id);
   void read_blobs(ArenaId arena_id, const std::vector<uint64_t>& blob_ids);
   void finish_reads(ArenaId arena_id);
   void run_requests(const std::vector<Request>& requests);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -82,6 +83,8 @@ struct LeaderContext {
   uint64_t leadership_id = node.environment.generate_random() | 1;
   /// Set by RosterService after a new leader or the loss of a router or gateway.
   std::map<ArenaId, Instant> reconnect_deadlines;
+  /// See WakePrefetcher::prepare_wake().
+  std::function<bool(ArenaId)> prepare_wake;
 
   /// Returns true if a student of the arena who has no connection may be reconnecting.
   [[nodiscard]] bool may_students_reconnect(ArenaId arena_id) const {

@@ -182,7 +182,8 @@ void LiveArena::supervise(Instant now) {
   const bool is_due = ++deadline_count_ % kSupervisionInterval == 0 || !arena_.is_awake() ||
                       verifier_.has_diverged_replica();
   if (pending_change_ != PendingChange::kNone || !is_due ||
-      (!arena_.is_awake() && !check_can_wake(context_.state, context_.blobs, arena_id))) {
+      (!arena_.is_awake() && (!check_can_wake(context_.state, context_.blobs, arena_id) ||
+                              !context_.prepare_wake(arena_id)))) {
     return;
   }
   // A suspended arena was admitted when it woke.

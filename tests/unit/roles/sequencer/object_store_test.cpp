@@ -309,6 +309,26 @@ TEST_F(ObjectStorage, ArenaWakesOnlyOnceTheStoreHasSuppliedItsBlobs) {
   EXPECT_GT(count_verified_ticks(1s), 50);
 }
 
+TEST_F(ObjectStorage, RemovalOfAStudentWakesItsArenaOnlyOnceTheStoreHasSuppliedItsBlobs) {
+  evict_lesson();
+  options.archival_delay = 1h;
+  restart_sequencers();
+  const uint64_t tick = inspect_arena().committed_tick();
+  restart_sequencers();
+  bucket->fault = BucketFault::kDown;
+  pb::ArenaRequest request;
+  request.mutable_change_access()->set_arena_id(arena_id.value);
+  request.mutable_change_access()->mutable_change()->set_removed_participant_id(1);
+  ASSERT_EQ(call_leader(request).error_message(), "");
+  bucket->request_count = 0;
+  simulation.run_for(10s);
+  EXPECT_EQ(inspect_arena().committed_tick(), tick);
+  EXPECT_THAT(bucket->request_count, testing::AllOf(testing::Gt(0), testing::Lt(100)));
+  bucket->fault = BucketFault::kNone;
+  simulation.run_for(2s);
+  EXPECT_GT(inspect_arena().verified_tick(), tick);
+}
+
 TEST_F(ObjectStorage, SessionFailsUntilTheObjectsThatItsArenaNeedsAreBack) {
   evict_lesson();
   options.archival_delay = 1h;
