@@ -10,6 +10,7 @@ Replicas, suspension and admission.
 - [A join returned without a rover if the arena was suspended at that moment](bug-claim-in-suspended-arena.md)
 - [Jitter, or one slow arena, closed admission while cores were free](bug-delay-closes-admission.md)
 - [Three gaps that the calmer control loops left](bug-eviction-gaps.md)
+- [A slow arena stalled for up to half a minute after all nodes restarted (partly fixed)](bug-long-replay-after-restart.md)
 - [A second fault stops views while no router reaches two simulators](bug-gaps-in-moves-from-unreachable-simulators.md)
 - [Arenas whose admission was taken back stayed awake](bug-held-arenas-are-unlogged.md)
 - [A leader change forgot the exits that suspend a large arena](bug-leader-change-forgets-interruptions.md)

@@ -330,12 +330,14 @@ void Replica::start_ticks() {
   const Duration cost_max = get_job_cost_max(plan.job_class);
   const Duration tick_cost =
       std::max({tick_cost_, kTickCostMin, awake_body_count_ * kCostPerAwakeBody});
+  // Joints and contacts can make a tick cost hundreds of times the first estimate.
+  const size_t tick_count_max = has_timed_tick_ ? kJobTickCountMax : 1;
   std::vector<TickInput>& inputs = services_.input_buffer;
   do {
     const TickInput& input = inputs.emplace_back(queue_.pop_tick());
     is_checkpoint_due_ = input.requests_checkpoint;
     plan.estimated_cost += tick_cost + (has_reset_command(input) ? kResetCost : 0ms);
-  } while (queue_.has_ready_tick() && !is_checkpoint_due_ && inputs.size() < kJobTickCountMax &&
+  } while (queue_.has_ready_tick() && !is_checkpoint_due_ && inputs.size() < tick_count_max &&
            plan.estimated_cost + tick_cost <= cost_max);
   if (last_suspect_tick_ && inputs.back().tick > verified_tick_ &&
       inputs.front().tick <= *last_suspect_tick_) {
@@ -358,6 +360,7 @@ void Replica::start_ticks() {
 
 void Replica::update_tick_cost(Duration sample) {
   const Duration limit = kCostGrowthMax * std::exchange(last_cost_sample_, sample);
+  has_timed_tick_ = true;
   tick_cost_ += (std::min(sample, limit) - tick_cost_) / 4;
 }
 

@@ -121,6 +121,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool is_stopped_ = false;
   /// Since the last report_overdue_hashes().
   bool has_run_tick_ = false;
+  bool has_timed_tick_ = false;
   /// After the last job; 0 while the world is paused.
   uint32_t awake_body_count_ = 0;
   /// At the first assignment, or the base state's tick if that is later. The replica reproduces the

@@ -17,10 +17,13 @@ namespace {
 
 /// The computation that a rebuild replays after loading the newest checkpoint.
 constexpr Duration kReplayCostTarget = 1s;
-constexpr uint64_t kIntervalTickCountMin = 5 * kTicksPerSecond;
-/// The same for a hot arena while its leader stays. A round costs about 1% of it.
+/// A costly arena stores a checkpoint only per kCostlyIntervalTickCount ticks, which saves disk
+/// space, as long as those take at most kReplayCostMax.
+constexpr uint64_t kCostlyIntervalTickCount = 5 * kTicksPerSecond;
+constexpr Duration kReplayCostMax = 1500ms;
+/// The target for a hot arena while its leader stays. A round costs about 1% of it.
 constexpr Duration kCachedReplayCostTarget = 300ms;
-constexpr uint64_t kCachedIntervalTickCountMin = 10;
+constexpr uint64_t kIntervalTickCountMin = 10;
 /// A new replica replays up to this many ticks without a round of its own.
 constexpr uint64_t kRecentTickCountMax = kTicksPerSecond;
 /// It waits this long for that round, and then starts from an older checkpoint.
@@ -40,7 +43,9 @@ Checkpointer::Checkpointer(LeaderContext& context, const pb::ArenaRecord& arena,
       round_timeout_tick_count_(kRoundTimeoutTickCountMin) {}
 
 uint64_t Checkpointer::get_interval_tick_count(Duration tick_cost) const {
-  const uint64_t affordable_count = kReplayCostTarget / std::max<Duration>(tick_cost, 1us);
+  tick_cost = std::max<Duration>(tick_cost, 1us);
+  const auto affordable_count = std::clamp<uint64_t>(
+      kCostlyIntervalTickCount, kReplayCostTarget / tick_cost, kReplayCostMax / tick_cost);
   const uint64_t mean_count = std::min<uint64_t>(std::max(affordable_count, kIntervalTickCountMin),
                                                  context_.node.options.checkpoint_interval_ticks);
   // Between 0.5 and 1.5 times the mean, so that arenas that started together do not stay in step.
@@ -74,8 +79,8 @@ bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimu
     is_stored = is_stored_round_due();
     if (!is_stored && newest_tick >= requested_tick_ &&
         (tick_cost < kHotTickCost ||
-         tick.value - newest_tick.value < std::max<uint64_t>(kCachedReplayCostTarget / tick_cost,
-                                                             kCachedIntervalTickCountMin))) {
+         tick.value - newest_tick.value <
+             std::max<uint64_t>(kCachedReplayCostTarget / tick_cost, kIntervalTickCountMin))) {
       return false;
     }
     round_timeout_tick_count_ = kRoundTimeoutTickCountMin;

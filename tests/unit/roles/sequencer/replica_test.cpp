@@ -187,6 +187,20 @@ TEST_F(Replicas, RebuildOfAHotArenaReplaysUnderHalfASecondOfComputation) {
   EXPECT_THAT(inspect_arena().fences(), SizeIs(0));
 }
 
+TEST_F(Replicas, StoredCheckpointOfASlowArenaLeavesUnderThreeSecondsOfComputation) {
+  constexpr Duration kTickCost = 25ms;
+  start_cluster();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->tick_cost = kTickCost;
+  }
+  watch_arena();
+  for (int step = 0; step < 100; ++step) {
+    simulation.run_for(100ms);
+    const pb::ArenaDescription arena = inspect_arena();
+    ASSERT_LT(arena.committed_tick() - arena.checkpoint_tick(), 3s / kTickCost);
+  }
+}
+
 TEST_F(Replicas, DivergedReplicaIsFencedAtItsFirstDifferingTickAndRebuilt) {
   start_cluster();
   watch_arena();

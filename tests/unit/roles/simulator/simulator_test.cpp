@@ -460,6 +460,21 @@ TEST_F(SimulatorRole, ReplicaOfAHeldArenaLeavesAStarvedBackgroundAtOnce) {
   expect_all_verified();
 }
 
+TEST_F(SimulatorRole, RebuildTimesOneTickBeforeItRunsSeveralInAJob) {
+  commit_ticks(100);
+  simulator_machine_.set_heavy_task_delay(1s);
+  simulator_machine_.set_background_task_delay(1s);
+  assign_replicas();
+  const auto count_reports_after_job = [&] {
+    const size_t previous_count = leader_->reported_ticks[kArenaId].size();
+    EXPECT_TRUE(simulation_.run_until(
+        [&] { return leader_->reported_ticks[kArenaId].size() > previous_count; }, 5s));
+    return leader_->reported_ticks[kArenaId].size() - previous_count;
+  };
+  EXPECT_EQ(count_reports_after_job(), 1);
+  EXPECT_GT(count_reports_after_job(), 1);
+}
+
 TEST_F(SimulatorRole, DamagedCheckpointsFallBackToOlderStates) {
   assign_replicas();
   run_ticks(2, /*requests_checkpoint=*/true);
