@@ -11,21 +11,20 @@ receives the same messages, none, whether the controller's hosts have crashed or
 | A lease: no token after 60 s without the controller's leader | Every class ends 60 s after two hosts fail, and the revocation still misses for 60 s | Rejected |
 | A lease for accounts and admins only | Teachers cannot run a class without the controller, and their links still work | Rejected |
 | Revocations in every partition's log | The same confirmations as below. It also needs a new entry format, and a write per partition | Rejected |
-| Confirm only when no such side can exist | The 201 while a partition's majority and a gateway or router are all out of reach | **Chosen** |
+| Confirm only when no such side can exist | The 201 while a partition's majority is out of reach | **Chosen** |
 
 None but the last was built.
 
-**Design.** To serve a token, a side needs a gateway or router and a partition's majority. Any sequencer passes a revocation to the nodes that it reaches. So a revocation is
-confirmed once all gateways and routers have it, or once no partition has a possible majority without it. The reports already carry each node's map position, so no message
-or format changes. Otherwise the answer after 5 s is 504, which says that the change is stored and names the nodes. It is in force on the controller's side, and a repetition succeeds once
-they are reached. The revocations of a restore do not wait: its arenas are written afterwards, through leaders that the same gateway reaches.
+**Design.** To serve a token, a side needs a partition's majority. Each sequencer keeps the union of all revocations and key states that it has seen, stores it in the file
+`access_state`, sends it first on each link, and passes on what is new to it. A revocation is confirmed once no partition has a possible majority that has not stored it. Every later majority
+then includes a member that has it, whichever nodes restart or change sides. Otherwise the answer after 5 s is 504, which says that the change is stored and names the members. It is in force on
+the controller's side, and a repetition succeeds once they are reached. The revocations of a restore do not wait: its arenas are written afterwards, through leaders that the same gateway reaches.
 
-**Cost.** Dead nodes look like a far side. If a partition has lost its majority and a gateway or router is down too, revocations take effect but get 504.
-A partition whose members no leader has reported counts as such a majority.
+**The first design was wrong in two ways.** It counted a sequencer that had the revocation only in memory. It also confirmed one that all gateways and routers had. But those store nothing, so
+one that restarts beyond the split takes that side's state, and the controller drops a silent one from its map after an hour. A file on each gateway would not help against a new one.
 
-**What remains.**
+**Cost.** Dead nodes look like a far side. While a partition has lost its majority, or no leader has reported its members, revocations take effect but get 504. Each sequencer
+writes and syncs one file per change, at most ten times a second and not on the log's thread. A sequencer of 0.4.0 stores nothing, and confirms as it did.
 
-- After a 504, the far side serves the subject until the split ends or an operator stops those nodes. `SplitNetwork.UnconfirmedRevocationHoldsBeyondTheSplit` is an expected failure.
-- No node stores its map. If the node whose confirmation counted restarts, and then reaches only the far side, it takes that side's map. This needs a second change of the
-  network during the split, and was not tested. Closing it needs the third option.
-- The controller removes a node from its map after an hour without a report. A far gateway then no longer prevents the 201. This is read from the code, and was not tested.
+**What remains, and why.** After a 504, the far side serves the subject until the split ends or an operator stops those nodes. By the argument above, only a side that stops serving without the
+controller could prevent that, and the manual promises that arenas run without it. `SplitNetwork.UnconfirmedRevocationHoldsBeyondTheSplit` is an expected failure.

@@ -4,7 +4,6 @@
 #include <set>
 #include <utility>
 
-#include "base/hash.hpp"
 #include "cluster/map_delta.hpp"
 
 namespace tickarena {
@@ -24,25 +23,6 @@ bool is_well_formed(const pb::ControllerHosts& list) {
 }
 
 }  // namespace
-
-// Layout of the file: checksum of the rest (8 bytes), ControllerHosts.
-Bytes encode_hosts_file(const pb::ControllerHosts& list) {
-  const Bytes body = list.SerializeAsString();
-  Bytes checksum;
-  ByteWriter(checksum).write(hash_bytes(body));
-  return checksum + body;
-}
-
-Result<pb::ControllerHosts> decode_hosts_file(ByteView content) {
-  ByteReader reader(content);
-  pb::ControllerHosts list;
-  if (const auto checksum = reader.read<uint64_t>();
-      checksum != hash_bytes(reader.get_remaining()) ||
-      !list.ParseFromString(Bytes(reader.get_remaining()))) {
-    return make_error(ErrorCode::kCorruptData, "the file is damaged");
-  }
-  return list;
-}
 
 bool is_newer_list(const pb::ControllerHosts& left, const pb::ControllerHosts& right) {
   return left.revision() != right.revision() ? left.revision() > right.revision()

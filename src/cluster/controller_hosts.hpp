@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.hpp"
 #include "base/cluster_history.hpp"
 #include "base/error.hpp"
 #include "base/ids.hpp"
@@ -20,11 +19,8 @@ struct ControllerAddress {
   bool operator==(const ControllerAddress&) const = default;
 };
 
-/// Holds the committed list in a sequencer's data directory.
+/// Holds the committed list in a sequencer's data directory. See encode_message_file().
 inline constexpr const char* kControllerHostsPath = "controller_hosts";
-
-[[nodiscard]] Bytes encode_hosts_file(const pb::ControllerHosts& list);
-[[nodiscard]] Result<pb::ControllerHosts> decode_hosts_file(ByteView content);
 
 /// Returns true if `left` supersedes `right`. The order is total, because a forced recovery can
 /// repeat a revision.

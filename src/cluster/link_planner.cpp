@@ -76,6 +76,10 @@ bool LinkPlanner::is_controller(NodeId node_id) const {
          controllers_.end();
 }
 
+bool LinkPlanner::is_controller_missing() const {
+  return !has_controller_ && environment_.get_time() >= controller_seen_time_ + kDialTimeout;
+}
+
 bool LinkPlanner::is_mesh_peer(const pb::ClusterMap& map, const pb::NodeEntry& node) const {
   return !map.is_sparse() && needs_mesh_link(own_.role(), node.description().role());
 }
@@ -135,9 +139,12 @@ LinkPlanner::Dialers LinkPlanner::plan_mesh_dialers(const pb::ClusterMap& map) c
 
 LinkPlanner::Dialers LinkPlanner::plan_dialers() const {
   Dialers dialers = mesh_dialers_;
+  // Without the controller, a restarted peer has no map, and so does not dial its part of the mesh.
+  const bool dials_mesh_peers = is_controller_missing();
   for (const auto& [node_id, lease] : leases_) {
     if (const pb::NodeEntry* node = find_map_entry(map_.nodes(), node_id.value);
-        node != nullptr && !is_mesh_peer(map_, *node) && !is_controller(node_id)) {
+        node != nullptr && (dials_mesh_peers || !is_mesh_peer(map_, *node)) &&
+        !is_controller(node_id)) {
       dialers[node_id] = {node->description().peer_address(), is_down(*node)};
     }
   }
@@ -248,8 +255,8 @@ void LinkPlanner::lease_standing_links() {
   const double position = neighborhoods_.at(own_.role()).get_position(own_id);
   if (own_.role() == pb::NODE_ROLE_GATEWAY) {
     // Without the controller, only the sequencers themselves tell which partitions have a leader.
-    const bool needs_all = environment_.get_time() >= controller_seen_time_ + kDialTimeout;
-    lease_nearest(pb::NODE_ROLE_SEQUENCER, position, needs_all ? SIZE_MAX : kWitnessCount);
+    lease_nearest(pb::NODE_ROLE_SEQUENCER, position,
+                  is_controller_missing() ? SIZE_MAX : kWitnessCount);
   } else if (own_.role() == pb::NODE_ROLE_ROUTER) {
     lease_nearest(pb::NODE_ROLE_SEQUENCER, position, kWitnessCount);
     lease_nearest(pb::NODE_ROLE_SIMULATOR, position, kWitnessCount);

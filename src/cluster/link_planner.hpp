@@ -85,6 +85,8 @@ class LinkPlanner {
   [[nodiscard]] bool is_down(const pb::NodeEntry& node) const {
     return has_controller_ && !node.is_alive();
   }
+  /// Returns true if the controller has had no leader for longer than an election takes.
+  [[nodiscard]] bool is_controller_missing() const;
   [[nodiscard]] bool is_mesh_peer(const pb::ClusterMap& map, const pb::NodeEntry& node) const;
   /// Selects the end that dials a link of the mesh, or to a controller host.
   [[nodiscard]] bool should_dial(NodeId node_id, pb::NodeRole role) const;

@@ -42,6 +42,9 @@ void add_node_warnings(const pb::NodeEntry& node, std::vector<std::string>& warn
     warnings.push_back(fmt::format("node_id={} uses {:.0f}% of its memory limit", node_id,
                                    100 * load.memory_utilization()));
   }
+  if (load.lacks_certificate_issuer()) {
+    warnings.push_back(fmt::format("node_id={}: {}", node_id, kMissingIssuerWarning));
+  }
   if (load.is_overloaded()) {
     warnings.push_back(fmt::format("node_id={} is overloaded and refuses new spectators", node_id));
   }

@@ -18,6 +18,7 @@ uint64_t hash_topology(pb::NodeEntry node) {
   pb::NodeLoad& kept = *node.mutable_load();
   kept.set_is_degraded(load.is_degraded());
   kept.set_is_disk_unusable(load.is_disk_unusable());
+  kept.set_has_unstored_access_state(load.has_unstored_access_state());
   kept.set_is_stopping(load.is_stopping());
   kept.set_is_overloaded(load.is_overloaded());
   kept.set_core_count(load.core_count());
@@ -31,6 +32,7 @@ uint64_t hash_topology(pb::NodeEntry node) {
 uint64_t hash_topology(pb::PartitionEntry partition) {
   const pb::PartitionLoad load = std::exchange(*partition.mutable_load(), {});
   *partition.mutable_load()->mutable_member_node_ids() = load.member_node_ids();
+  partition.mutable_load()->set_voter_count(load.voter_count());
   return hash_bytes(partition.SerializeAsString());
 }
 

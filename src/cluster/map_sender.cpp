@@ -9,20 +9,6 @@ namespace {
 /// A link with a longer queue gets no sparse map. Its next delta covers the maps that it missed.
 constexpr size_t kMapBacklogBytesMax = 64 << 10;
 
-template <typename Message>
-std::pair<uint64_t, uint64_t> get_position(const Message& message) {
-  return {message.term(), message.sequence()};
-}
-
-/// Returns an offer without a position.
-template <typename Message>
-pb::MapOffer copy_access_state(const Message& message) {
-  pb::MapOffer offer;
-  *offer.mutable_revocations() = message.revocations();
-  *offer.mutable_keys() = message.keys();
-  return offer;
-}
-
 }  // namespace
 
 bool MapSender::has_backlog(NodeId node_id) const {
@@ -69,9 +55,9 @@ void MapSender::record_report(NodeId node_id, const pb::NodeReport& report) {
 void MapSender::forward_map() {
   encoded_map_.clear();
   encoded_offer_.clear();
-  if (newer_offer_ && get_position(*newer_offer_) <= get_position(map_)) {
-    newer_offer_.reset();
-  }
+  history_id_ = {map_.cluster_history_id()};
+  access_state_.merge(map_.revocations(), map_.keys());
+  is_map_outdated_ = !access_state_.matches_map(map_);
   // The controller's leader publishes on all its links.
   if (is_publishing_) {
     return;
@@ -84,17 +70,16 @@ void MapSender::forward_map() {
   }
 }
 
-pb::MapOffer MapSender::get_access_state() const {
-  return newer_offer_ ? copy_access_state(*newer_offer_) : copy_access_state(map_);
+void MapSender::load_access_state(const pb::MapOffer& offer, ClusterHistoryId history_id) {
+  history_id_ = history_id;
+  is_map_outdated_ = access_state_.merge(offer.revocations(), offer.keys());
 }
 
 void MapSender::forward_offer(const pb::MapOffer& offer) {
-  if (!offer.has_keys() ||
-      get_position(offer) <= (newer_offer_ ? get_position(*newer_offer_) : get_position(map_)) ||
-      copy_access_state(offer).SerializeAsString() == get_access_state().SerializeAsString()) {
+  if (!access_state_.merge(offer.revocations(), offer.keys())) {
     return;
   }
-  newer_offer_ = offer;
+  is_map_outdated_ = true;
   encoded_offer_.clear();
   // This node's map is too old to show which nodes the controller does not reach.
   for (const NodeId node_id : network_.get_connected_nodes()) {
@@ -103,11 +88,14 @@ void MapSender::forward_offer(const pb::MapOffer& offer) {
 }
 
 void MapSender::handle_connection(NodeId node_id) {
-  if (encoder_) {
-    send_published_map(node_id, /*needs_all_loads=*/false);
-  } else {
+  if (!encoder_) {
     offer_map(node_id);
+    return;
   }
+  if (is_map_outdated_) {
+    send_offer(node_id);
+  }
+  send_published_map(node_id, /*needs_all_loads=*/false);
 }
 
 void MapSender::handle_disconnection(NodeId node_id) {
@@ -124,9 +112,10 @@ void MapSender::answer_map_request(NodeId node_id) {
 }
 
 void MapSender::offer_map(NodeId node_id) {
-  if (map_.is_sparse() || newer_offer_) {
+  if (map_.is_sparse() || is_map_outdated_) {
     send_offer(node_id);
-  } else if (!map_.nodes().empty()) {
+  }
+  if (!map_.is_sparse() && !map_.nodes().empty()) {
     send_own_map(node_id);
   }
 }
@@ -134,8 +123,8 @@ void MapSender::offer_map(NodeId node_id) {
 void MapSender::send_offer(NodeId node_id) {
   if (encoded_offer_.empty()) {
     pb::ClusterMessage message;
-    message.set_cluster_history_id(map_.cluster_history_id());
-    pb::MapOffer& offer = *message.mutable_map_offer() = get_access_state();
+    message.set_cluster_history_id(history_id_.value);
+    pb::MapOffer& offer = *message.mutable_map_offer() = access_state_.serialize();
     offer.set_term(map_.term());
     offer.set_sequence(map_.sequence());
     encoded_offer_ = compress_message(message);

@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "base/cluster_history.hpp"
+#include "cluster/access_state.hpp"
 #include "cluster/map_encoder.hpp"
 #include "net/peer_network.hpp"
 
@@ -33,14 +35,15 @@ class MapSender {
   void forward_map();
   /// Passes on the revocations and key states of another sequencer's `offer` if they are news.
   void forward_offer(const pb::MapOffer& offer);
+  /// Call it before the first link opens, with what an earlier process of this node has stored.
+  void load_access_state(const pb::MapOffer& offer, ClusterHistoryId history_id);
+  [[nodiscard]] const AccessState& get_access_state() const { return access_state_; }
   void handle_connection(NodeId node_id);
   void handle_disconnection(NodeId node_id);
   void answer_map_request(NodeId node_id);
 
  private:
   [[nodiscard]] bool has_backlog(NodeId node_id) const;
-  /// Returns the newest revocations and key states that this node knows.
-  [[nodiscard]] pb::MapOffer get_access_state() const;
   /// A dense map is small enough to take the place of its offer.
   void offer_map(NodeId node_id);
   void send_offer(NodeId node_id);
@@ -51,8 +54,11 @@ class MapSender {
   bool is_publishing_ = false;
   /// While this node publishes sparse maps.
   std::optional<MapEncoder> encoder_;
-  /// The last one that forward_offer() passed on, until `map_` is as new.
-  std::optional<pb::MapOffer> newer_offer_;
+  AccessState access_state_;
+  /// True while `access_state_` has more than `map_`.
+  bool is_map_outdated_ = false;
+  /// Of `map_` or, before the first map, of the stored state.
+  ClusterHistoryId history_id_;
   /// `map_` and its offer as messages, or empty.
   Bytes encoded_map_;
   Bytes encoded_offer_;

@@ -531,7 +531,10 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       next_dial_time_ = std::min(next_dial_time_, dialer.next_attempt_time);
     }
     if (link.state == Link::State::kOpen) {
-      spdlog::info("the link to node_id={} closed", link.node_id);
+      // A large cluster closes unused links all the time.
+      spdlog::log(
+          link.unused_check_count >= kUnusedCheckCount ? spdlog::level::debug : spdlog::level::info,
+          "the link to node_id={} closed", link.node_id);
       open_links_.erase(link.node_id);
       relay_.handle_disconnection(link.node_id);
       for (PeerHandler* handler : handlers_) {

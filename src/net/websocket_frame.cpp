@@ -2,7 +2,8 @@
 
 #include <array>
 #include <boost/endian/conversion.hpp>
-#include <boost/locale/utf.hpp>
+
+#include "base/utf8.hpp"
 
 namespace tickarena {
 namespace {
@@ -31,16 +32,6 @@ void append_masked(Bytes& output, ByteView payload, uint32_t masking_key) {
 bool is_sendable_close_code(uint16_t code) {
   return (code >= 1000 && code <= 1003) || (code >= 1007 && code <= 1014) ||
          (code >= 3000 && code <= 4999);
-}
-
-size_t get_valid_utf8_size(std::string_view text) {
-  namespace utf = boost::locale::utf;
-  size_t size = 0;
-  for (auto next = text.begin();
-       utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, text.end()));) {
-    size = next - text.begin();
-  }
-  return size;
 }
 
 }  // namespace

@@ -158,11 +158,15 @@ void Runtime::stop() {
 }
 
 Result<void> Runtime::reload_certificates() {
-  return implementation_->get_tls_context().load_files();
+  return implementation_->get_tls_context().load_files(/*requires_intermediate=*/true);
 }
 
 CertificateExpiry Runtime::get_node_certificate_expiry() const {
   return implementation_->get_tls_context().get_node_certificate_expiry();
+}
+
+bool Runtime::lacks_certificate_issuer() const {
+  return implementation_->get_tls_context().lacks_certificate_issuer();
 }
 
 Result<void> Runtime::resolve_host(const std::string& host) {

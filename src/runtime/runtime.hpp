@@ -34,6 +34,9 @@ struct TlsOptions {
   std::string private_key_file;
   /// Loading fails unless that certificate is valid for each of these DNS names.
   std::vector<std::string> required_names;
+  /// Loading fails if the certificate lacks its issuer and names a URL for it, as those of public
+  /// CAs do. A reload always fails then. See Runtime::lacks_certificate_issuer().
+  bool requires_intermediate = false;
   /// The certificates that connect() trusts; the system's if empty. The host is always verified.
   std::string trusted_certificate_file;
   MutualTlsOptions mutual;
@@ -102,6 +105,9 @@ class Runtime {
   Result<void> reload_certificates();
   /// Thread-safe.
   [[nodiscard]] CertificateExpiry get_node_certificate_expiry() const;
+  /// Returns true if TlsOptions::certificate_file has one certificate, whose issuer is neither
+  /// itself nor trusted by the system. A private root may have issued it. Thread-safe.
+  [[nodiscard]] bool lacks_certificate_issuer() const;
   /// Blocks until `host` is resolved, so that later connections to it wait for no name server.
   Result<void> resolve_host(const std::string& host);
   /// Makes SIGINT and SIGTERM call stop().

@@ -136,6 +136,25 @@ Result<Context> load_server_context(const TlsOptions& options) {
   return context;
 }
 
+/// See Runtime::lacks_certificate_issuer().
+bool lacks_issuer(SSL_CTX* server_context) {
+  X509* certificate = SSL_CTX_get0_certificate(server_context);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(server_context, static_cast<void*>(&chain));
+  if (sk_X509_num(chain) > 0 || X509_self_signed(certificate, /*verify_signature=*/0) == 1) {
+    return false;
+  }
+  const OpenSslPointer<X509_STORE, X509_STORE_free> store(X509_STORE_new());
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+  const bool is_missing =
+      X509_STORE_set_default_paths(store.get()) == 1 &&
+      X509_STORE_CTX_init(verifier.get(), store.get(), certificate, nullptr) == 1 &&
+      X509_verify_cert(verifier.get()) != 1 &&
+      X509_STORE_CTX_get_error(verifier.get()) == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY;
+  ERR_clear_error();
+  return is_missing;
+}
+
 Result<Context> load_client_context(const TlsOptions& options) {
   Context context = make_context(TLS_client_method());
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
@@ -316,7 +335,7 @@ void set_expected_server(SSL* connection, const std::string& host) {
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions& options,
                                                        size_t handshake_thread_count) {
   auto context = std::make_unique<TlsContext>(options, handshake_thread_count);
-  TICKARENA_RETURN_IF_ERROR(context->load_files());
+  TICKARENA_RETURN_IF_ERROR(context->load_files(options.requires_intermediate));
   return context;
 }
 
@@ -342,9 +361,18 @@ void TlsContext::stop_handshakes() {
   public_handshake_pool_.stop();
 }
 
-Result<void> TlsContext::load_files() {
+Result<void> TlsContext::load_files(bool requires_intermediate) {
   Result<Context> server_context = load_server_context(options_);
   TICKARENA_RETURN_IF_ERROR(server_context);
+  const bool is_issuer_missing = *server_context != nullptr && lacks_issuer(server_context->get());
+  if (requires_intermediate && is_issuer_missing &&
+      X509_get_ext_by_NID(SSL_CTX_get0_certificate(server_context->get()), NID_info_access, -1) >=
+          0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "certificate_file={} lacks the certificate of its issuer; use the whole "
+                      "chain, such as fullchain.pem",
+                      options_.certificate_file);
+  }
   Result<Context> client_context = load_client_context(options_);
   TICKARENA_RETURN_IF_ERROR(client_context);
   Result<Context> mutual_context = load_mutual_context(options_.mutual);
@@ -359,6 +387,7 @@ Result<void> TlsContext::load_files() {
                         std::getenv(X509_get_default_cert_file_env()) != nullptr;
   mutual_context_.swap(*mutual_context);
   node_certificate_expiry_ = *expiry;
+  lacks_certificate_issuer_ = is_issuer_missing;
   return {};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <openssl/ssl.h>
+#include <atomic>
 
 #include <memory>
 #include <mutex>
@@ -80,13 +81,14 @@ class TlsContext {
   TlsContext(TlsOptions options, size_t handshake_thread_count);
 
   /// Replaces the certificates of later sessions, unless it fails.
-  Result<void> load_files();
+  Result<void> load_files(bool requires_intermediate);
 
   [[nodiscard]] bool can_accept() const { return !options_.certificate_file.empty(); }
   [[nodiscard]] bool has_node_certificate() const {
     return !options_.mutual.certificate_file.empty();
   }
   [[nodiscard]] CertificateExpiry get_node_certificate_expiry() const;
+  [[nodiscard]] bool lacks_certificate_issuer() const { return lacks_certificate_issuer_; }
   /// Requires can_accept().
   [[nodiscard]] std::unique_ptr<TlsSession> make_server_session() const;
   /// The handshake fails unless the server's certificate is trusted and names `host`.
@@ -116,6 +118,7 @@ class TlsContext {
   mutable bool needs_trust_bundle_ = false;
   Context mutual_context_;
   CertificateExpiry node_certificate_expiry_;
+  std::atomic<bool> lacks_certificate_issuer_ = false;
   mutable TaskPool handshake_pool_;
   mutable TaskPool public_handshake_pool_;
 };

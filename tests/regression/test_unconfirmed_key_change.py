@@ -16,6 +16,6 @@ class UnconfirmedKeyChangeTest(DeploymentTest):
         self.signal_nodes([4, 5, GATEWAYS[1]], signal.SIGSTOP)
         result = self.change_key("delete", key)
         self.assertNotEqual(result.returncode, 0)
-        self.assertIn(f"not confirmed by node_id={GATEWAYS[1]} and the members", result.stderr)
+        self.assertIn("not confirmed by the members [4, 5]", result.stderr)
         self.signal_nodes([4], signal.SIGCONT)
         self.change_key("delete", key).check_returncode()

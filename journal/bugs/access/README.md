@@ -32,6 +32,7 @@ Tokens, keys, links, revocations and quotas.
 - [An outdated file on the only running gateway deleted sign-in keys](bug-outdated-file-deletes-sign-in-key.md)
 - [Nodes accepted a deleted key if they were the majority, or if restarts had deleted it](bug-outdated-nodes-accept-deleted-key.md)
 - [A gateway accepted tokens after a pause of over 60 s](bug-pause-not-counted-as-isolation.md)
+- [A restart beyond a split undid a confirmed revocation](bug-restart-forgets-confirmed-revocation.md)
 - [A forced recovery dropped the revocations beyond 4,096](bug-returned-revocations-dropped.md)
 - [A revocation was confirmed while the other side of a split still served its subject](bug-revocation-confirmed-in-a-split.md)
 - [Above 64 nodes, a revoked teacher deleted an arena](bug-revocation-missed-on-new-link.md)

@@ -23,6 +23,7 @@ Saves, exports, imports, forks and retention.
 - [The fork of a waiting arena lacked an acknowledged action](bug-fork-of-waiting-arena-omits-action.md)
 - [A fork or export omitted the last commands](bug-fork-omits-last-action.md)
 - [An import took its engine version from the file's header](bug-import-trusts-header-engine-version.md)
+- [An imported name that was not UTF-8 made the results invalid JSON](bug-imported-name-breaks-results.md)
 - [A save that was repeated while the first was in progress got `conflict`](bug-overlapping-save-retry-conflicts.md)
 - [A repeated import created a second arena](bug-repeated-import.md)
 - [A replay of an arena omitted the last commands](bug-replay-omits-last-command.md)

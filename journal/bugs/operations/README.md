@@ -11,6 +11,7 @@ Certificates, the proxy, alerts, drains and the command line.
 - [A full router did not name a drained router that had room](bug-5.7-full-router-omits-drained-router.md)
 - [Adding a node removed a renewed certificate from the proxy](bug-added-node-drops-renewed-certificate.md)
 - [Messages and entries were added without a cluster version](bug-additions-without-cluster-version.md)
+- [Every check accepted a certificate without its intermediate](bug-certificate-without-intermediate.md)
 - [After a replacement, nodes dialed the controller's hosts at outdated addresses](bug-controller-host-dialed-at-old-address.md)
 - [A copy of an `up` directory linked to its original](bug-copied-up-directory.md)
 - [Commands and students of a copied directory reached its original](bug-copy-reaches-original.md)
@@ -43,6 +44,7 @@ Certificates, the proxy, alerts, drains and the command line.
 - [`remove` accepted a running sequencer that was cut from the controller's leader](bug-removal-of-cut-sequencer.md)
 - [A CA's late renewal is reported as expired](bug-renewal-after-gap-reported-expired.md)
 - [`replace-controller` succeeded for a node that never existed](bug-replacement-of-unknown-node-succeeds.md)
+- [Up to 64 nodes, a restarted node could not rejoin without the controller's hosts](bug-restarted-node-waits-for-controller.md)
 - [Two routers shared a port, and a failed reload succeeded](bug-shared-port-and-silent-reload.md)
 - [A slow import of over 8 MiB timed out behind the proxy](bug-slow-import-behind-proxy.md)
 - [`status` advised a `declare-lost` that is refused](bug-status-advises-refused-declaration.md)
@@ -50,6 +52,7 @@ Certificates, the proxy, alerts, drains and the command line.
 - [Lost data and exhausted descriptors fired no alert](bug-storage-alerts.md)
 - [`ArenaSuspended` resolved while the arena was still suspended](bug-suspension-alert-resolves.md)
 - [One viewer fired `ArenasPaused` on a healthy cluster](bug-unknown-partition-fires-alert.md)
+- [Links on demand filled the logs of a large cluster](bug-unused-links-fill-the-log.md)
 - [A valid node certificate was reported as expired](bug-valid-certificate-reported-as-expired.md)
 - [`wait` blocked midway through a rolling change to five controllers](bug-wait-between-added-controllers.md)
 - [`wait` succeeded on a cluster without simulators or routers](bug-wait-without-simulators.md)

@@ -14,7 +14,7 @@ and the start fail.
 
 **Cost.** `status` takes 1.5 s longer during a real outage.
 
-**Still open.** A certificate without its intermediate passes. A node cannot tell it from one that a private root has signed.
+**Later.** [A certificate without its intermediate](bug-certificate-without-intermediate.md) is reported too.
 
 **Test.** `Isolation.GatewayThatIsCutFromRunningSequencersAdvisesNoForcedRecovery`, `RollingUpgrade.NodesThatRollBackDuringTheFinalizationAreRefused`,
 `test_status_during_election.py` and `test_certificate_without_the_name_of_the_links_is_refused`.

@@ -16,6 +16,7 @@ Fan-out, viewers and relays.
 - [A student stayed `full` although a router had room](bug-5.7-promoted-standby-evicted.md)
 - [A slow path alternated between direct and relayed](bug-7-relay-flapping.md)
 - [A clear removed students whose routers were cut off](bug-clear-without-routers.md)
+- [A router that was cut from two replicas got no frames while another reached them](bug-cut-router-gets-no-frames.md)
 - [Replicas stayed on simulators that no router reached](bug-replicas-unreachable-by-routers.md)
 - [Routers subscribed to each other and kept an empty arena awake](bug-router-cycle-keeps-arena-awake.md)
 - [Refusals prolonged a surge to 18 s](bug-refusals-prolong-surge.md)

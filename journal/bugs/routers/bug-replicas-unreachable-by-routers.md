@@ -11,5 +11,4 @@
 - **Rejected.** Treating such a simulator as draining: in a cluster of three, arenas would then wake with only two replicas.
 - **Tests.** `UnreachableReplicas.*` in `tests/unit/app/node/link_cut_test.cpp`.
 - **Cost.** While such a cut lasts, the reachable simulators carry two replicas of each arena, even if they share a zone.
-- **Still open.** The move needs the controller's maps. A router that is cut like this gets no frames if another router reaches
-  the simulators; its viewers must change routers. Expected failure: `UnreachableReplicas.ViewsResumeIfAnotherRouterReachesTheSimulators`.
+- **Later.** [A router that is cut while another is not](bug-cut-router-gets-no-frames.md) takes frames from that one.

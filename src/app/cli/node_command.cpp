@@ -16,6 +16,7 @@
 #include "base/config_file.hpp"
 #include "base/text_file.hpp"
 #include "cluster/cluster_health.hpp"
+#include "cluster/load_warnings.hpp"
 #include "runtime/heap/heap.hpp"
 #include "runtime/process_usage.hpp"
 #include "runtime/runtime.hpp"
@@ -35,6 +36,7 @@ class CertificateObserver final : private ClusterObserver {
 
  private:
   void add_load(pb::NodeReport& report) override {
+    report.mutable_load()->set_lacks_certificate_issuer(runtime_.lacks_certificate_issuer());
     const CertificateExpiry expiry = runtime_.get_node_certificate_expiry();
     if (report.load().problem().empty() &&
         expiry.time <= std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())) {
@@ -62,6 +64,12 @@ class DiskObserver final : private ClusterObserver {
   const ProcessMonitor& monitor_;
 };
 
+void log_missing_issuer(const Runtime& runtime) {
+  if (runtime.lacks_certificate_issuer()) {
+    spdlog::warn("{}", kMissingIssuerWarning);
+  }
+}
+
 /// Logs the result, and returns whether it is a success.
 bool reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
   if (const Result<void> result = runtime.reload_certificates(); !result) {
@@ -69,6 +77,7 @@ bool reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
     return false;
   }
   monitor.read_certificates();
+  log_missing_issuer(runtime);
   spdlog::info("reloaded the certificates");
   return true;
 }
@@ -219,6 +228,7 @@ Result<void> run_node(const std::string& config_file, const Release& release) {
 
   ProcessMonitor monitor(*config);
   monitor.report_limits();
+  log_missing_issuer(runtime);
   resources->write_process_metrics = [&](MetricWriter& writer) {
     monitor.write_metrics(writer);
     write_event_counts(writer);
@@ -271,7 +281,14 @@ Result<void> check_node_config(const std::string& config_file) {
   const auto config = load_own_config(config_file);
   TICKARENA_RETURN_IF_ERROR(config);
   TICKARENA_RETURN_IF_ERROR(load_resources(*config));
-  TICKARENA_RETURN_IF_ERROR(Runtime::create({.tls = make_runtime_options(*config).tls}));
+  TlsOptions tls_options = make_runtime_options(*config).tls;
+  // A start only warns, because some browsers download the intermediate.
+  tls_options.requires_intermediate = true;
+  const auto runtime = Runtime::create({.tls = tls_options});
+  TICKARENA_RETURN_IF_ERROR(runtime);
+  if ((*runtime)->lacks_certificate_issuer()) {
+    fmt::print(stderr, "Warning: {}\n", kMissingIssuerWarning);
+  }
   if (!config->object_store.endpoint.empty()) {
     TICKARENA_RETURN_IF_ERROR(S3Client::create(config->object_store));
   }

@@ -16,6 +16,7 @@
 #include "base/text_file.hpp"
 #include "cluster/auth/token_keys.hpp"
 #include "cluster/controller_hosts.hpp"
+#include "cluster/message_file.hpp"
 #include "runtime/certificate.hpp"
 #include "runtime/process_usage.hpp"
 
@@ -268,7 +269,7 @@ class DirectoryBuilder {
     for (const LocalNode& node : directory_.nodes | std::views::take(options_.sequencer_count)) {
       const Result<pb::ControllerHosts> list =
           read_text_file(fs::path(node.config.data_directory) / kControllerHostsPath, kKeyBytesMax)
-              .and_then(decode_hosts_file);
+              .and_then(decode_message_file<pb::ControllerHosts>);
       if (list && is_newer_list(*list, newest_list)) {
         newest_list = *list;
       }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/message_file.hpp"
 #include "log/storage/whole_file.hpp"
 
 namespace tickarena {
@@ -9,7 +10,7 @@ namespace {
 
 Result<void> write_list(FileSystem& file_system, const pb::ControllerHosts& list) {
   TICKARENA_RETURN_IF_ERROR(
-      replace_file(file_system, kControllerHostsPath, encode_hosts_file(list)));
+      replace_file(file_system, kControllerHostsPath, encode_message_file(list)));
   return file_system.sync_directory("");
 }
 
@@ -19,7 +20,7 @@ ControllerHostsFile::ControllerHostsFile(Environment& environment, ClusterClient
     : environment_(environment), cluster_(cluster) {
   if (const Result<pb::ControllerHosts> list =
           read_file(environment.get_file_system(), kControllerHostsPath)
-              .and_then(decode_hosts_file)) {
+              .and_then(decode_message_file<pb::ControllerHosts>)) {
     cluster.adopt_controller_hosts(*list);
     stored_list_ = cluster.get_controller_hosts().get_list();
   } else if (list.error().code != ErrorCode::kNotFound) {

@@ -120,6 +120,7 @@ Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resou
   log_host_ = std::move(*log_host);
   cluster_.set_history_store(*log_host_);
   hosts_file_ = std::make_unique<ControllerHostsFile>(environment_, cluster_);
+  access_state_file_ = std::make_unique<AccessStateFile>(environment_, cluster_, *log_host_);
   operator_service_ =
       std::make_unique<OperatorService>(environment_, network_, cluster_, *log_host_);
   resources.controller_options.replication_factor = config.cluster.replication_factor;

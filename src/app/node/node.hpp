@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "app/node/access_state_file.hpp"
 #include "app/node/controller_hosts_file.hpp"
 #include "app/node/inspection_service.hpp"
 #include "app/node/node_lifecycle.hpp"
@@ -79,6 +80,7 @@ class Node {
   std::unique_ptr<VersionFile> version_file_;
   std::unique_ptr<LogHost> log_host_;
   std::unique_ptr<ControllerHostsFile> hosts_file_;
+  std::unique_ptr<AccessStateFile> access_state_file_;
   std::unique_ptr<OperatorService> operator_service_;
   std::unique_ptr<Controller> controller_;
   std::unique_ptr<Sequencer> sequencer_;

@@ -44,7 +44,7 @@ void RevocationObserver::on_map_changed() {
 }
 
 void RevocationObserver::on_map_offered(const pb::MapOffer& offer) {
-  merge_access_state(offer.revocations(), offer.keys());
+  has_unpublished_changes_ |= state_.merge(offer.revocations(), offer.keys());
   if (has_received_map_ && has_unpublished_changes_ && !is_isolated_) {
     publish_revocations();
   }
@@ -56,33 +56,18 @@ void RevocationObserver::on_history_changed() {
   merge_map();
 }
 
-void RevocationObserver::merge_access_state(const SubjectRevocations& revocations,
-                                            const pb::KeyRegistry& keys) {
-  for (const pb::SubjectRevocation& revocation : revocations) {
-    const auto [entry, is_new] = revocation_times_.try_emplace(revocation.subject());
-    if (is_new || revocation.revoked_at_unix_s() > entry->second) {
-      entry->second = std::max(entry->second, revocation.revoked_at_unix_s());
-      has_unpublished_changes_ = true;
-    }
-  }
-  for (const pb::KeyEntry& entry : keys.entries()) {
-    has_unpublished_changes_ |= !keys_.includes_entry(entry);
-    keys_.merge_entry(entry);
-  }
-}
-
 void RevocationObserver::merge_map() {
   const pb::ClusterMap& map = cluster_.get_map();
-  merge_access_state(map.revocations(), map.keys());
-  unsaved_times_ = revocation_times_;
+  has_unpublished_changes_ |= state_.merge(map.revocations(), map.keys());
+  unsaved_times_ = state_.get_revocation_times();
   for (const pb::SubjectRevocation& revocation : map.revocations()) {
-    if (revocation.revoked_at_unix_s() >= revocation_times_.at(revocation.subject())) {
+    if (revocation.revoked_at_unix_s() >= state_.get_revocation_times().at(revocation.subject())) {
       unsaved_times_.erase(revocation.subject());
     }
   }
   const KeyRegistry saved_keys(map.keys());
   unsaved_keys_.Clear();
-  for (const auto& [fingerprint, entry] : keys_.get_entries()) {
+  for (const auto& [fingerprint, entry] : state_.get_keys().get_entries()) {
     if (!saved_keys.includes_entry(entry)) {
       *unsaved_keys_.add_entries() = entry;
     }
@@ -104,8 +89,9 @@ void RevocationObserver::publish_revocations() {
   }
   has_unpublished_changes_ = false;
   peer_keys_ = std::move(peer_keys);
-  RevocationSet revocations(KeyPolicy(keys_, own.role() == pb::NODE_ROLE_GATEWAY, peer_keys_));
-  for (const auto& [subject, unix_s] : revocation_times_) {
+  RevocationSet revocations(
+      KeyPolicy(state_.get_keys(), own.role() == pb::NODE_ROLE_GATEWAY, peer_keys_));
+  for (const auto& [subject, unix_s] : state_.get_revocation_times()) {
     revocations.revoke_subject(subject, std::chrono::sys_seconds(std::chrono::seconds(unix_s)));
   }
   authority_.set_revocations(std::move(revocations));

@@ -4,9 +4,9 @@
 #include <set>
 #include <string>
 
+#include "cluster/access_state.hpp"
 #include "cluster/auth/token.hpp"
 #include "cluster/cluster_client.hpp"
-#include "cluster/subject_revocations.hpp"
 
 namespace tickarena {
 
@@ -32,7 +32,6 @@ class RevocationObserver final : private ClusterObserver, private Poller {
   void add_load(pb::NodeReport& report) override;
   Instant poll() override;
 
-  void merge_access_state(const SubjectRevocations& revocations, const pb::KeyRegistry& keys);
   void merge_map();
   void publish_revocations();
   /// Resets the links to the sequencers and returns true if kIsolationTimeout or a long pause of
@@ -43,10 +42,8 @@ class RevocationObserver final : private ClusterObserver, private Poller {
   PeerNetwork& network_;
   const ClusterClient& cluster_;
   TokenAuthority authority_;
-  /// Unix seconds by subject.
-  std::map<std::string, int64_t> revocation_times_;
-  KeyRegistry keys_;
-  /// The elements of `revocation_times_` and `keys_` that the current map lacks.
+  AccessState state_;
+  /// The elements of `state_` that the current map lacks.
   std::map<std::string, int64_t> unsaved_times_;
   pb::KeyRegistry unsaved_keys_;
   /// The fingerprints that other nodes have loaded, as last published.

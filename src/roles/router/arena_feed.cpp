@@ -21,6 +21,17 @@ constexpr Duration kRelayedAgeMax = 150ms;
 constexpr Duration kBypassDuration = 10s;
 /// A feed without a leader misses revocations, so it takes no more frames after this time.
 constexpr Duration kLeaderlessTimeMax = 1s;
+/// After this time without a frame, other routers substitute for unlinked replicas. They have
+/// kSubstitutionInterval to deliver one.
+constexpr Duration kSubstitutionDelay = 1s;
+constexpr Duration kSubstitutionInterval = 2s;
+constexpr int kSourceQuorumSize = 2;
+
+/// Returns the id under which the verifier counts a source. A router's replica id is its node id,
+/// which a replica may have too.
+ReplicaId get_vote_id(NodeId node_id, ReplicaId replica_id) {
+  return replica_id.value == node_id.value ? ReplicaId{~replica_id.value} : replica_id;
+}
 
 /// Returns true if a forced recovery may have happened beyond a network partition.
 bool may_miss_newer_generation(const ClusterClient& cluster) {
@@ -100,6 +111,9 @@ void ArenaFeed::select_sources() {
   std::vector<CountedReplica> sources = find_first_tier();
   if (sources.empty()) {
     sources = logged_replicas_;
+    if (!sources.empty()) {
+      sources.insert(sources.end(), substitutes_.begin(), substitutes_.end());
+    }
     relayed_since_ = kNever;
   } else {
     record_coverage("router.second_tier");
@@ -108,6 +122,9 @@ void ArenaFeed::select_sources() {
   subscriptions_.set_replicas(sources);
   subscriptions_.use_links(context_.cluster);
   sensors_.set_replicas(sources);
+  for (CountedReplica& source : sources) {
+    source.id = get_vote_id(source.node_id, source.id);
+  }
   verifier_.set_replicas(sources);
 }
 
@@ -273,9 +290,10 @@ void ArenaFeed::handle_frame(NodeId node_id, const SourceFrame& frame,
   }
   // First, so that a client holds the reading of a tick when it gets the frame.
   if (frame.readings != nullptr && !awaits_revocations(now)) {
-    match_readings(frame.replica_id, *frame.readings);
+    match_readings(node_id, frame.replica_id, *frame.readings);
   }
-  verifier_.add_frame(frame.replica_id, frame.frame, closed_at, now, frame.previous_state_hash);
+  verifier_.add_frame(get_vote_id(node_id, frame.replica_id), frame.frame, closed_at, now,
+                      frame.previous_state_hash);
   if (verifier_.has_conflict()) {
     spdlog::warn("arena {}: two sources have replaced the frame of tick={}", arena_id_,
                  verifier_.get_released_tick());
@@ -294,9 +312,10 @@ bool ArenaFeed::is_abandoned(ByteView frame, std::optional<Instant> closed_at) c
   return header && header->tick > committed_tick_;
 }
 
-void ArenaFeed::match_readings(ReplicaId replica_id, const SourceReadings& readings) {
+void ArenaFeed::match_readings(NodeId node_id, ReplicaId replica_id,
+                               const SourceReadings& readings) {
   for (const pb::ReplicaReading& reading : readings) {
-    if (!verifier_.is_counted(replica_id, {reading.tick()})) {
+    if (!verifier_.is_counted(get_vote_id(node_id, replica_id), {reading.tick()})) {
       continue;
     }
     if (std::optional<SensorFeed::Match> match = sensors_.add_reading(replica_id, reading)) {
@@ -346,6 +365,7 @@ void ArenaFeed::advance(Instant now) {
     select_sources();
   }
   check_relayed_stream(now);
+  check_replica_links(now);
   if (const protocol::StreamState state = compute_state(now); state != published_state_) {
     published_state_ = state;
     publish(state);
@@ -451,6 +471,50 @@ void ArenaFeed::check_relayed_stream(Instant now) {
     direct_until_ = now + kBypassDuration;
     select_sources();
   }
+}
+
+void ArenaFeed::check_replica_links(Instant now) {
+  const bool is_late = closed_at_ < now - kSubstitutionDelay;
+  if (!is_late && substitutes_.empty()) {
+    return;
+  }
+  const auto linked_count = std::ranges::count_if(logged_replicas_, [this](const auto& replica) {
+    return context_.network.is_connected(replica.node_id);
+  });
+  // Routers without viewers must not keep each other's feeds open.
+  if (linked_count >= kSourceQuorumSize || loops_.empty()) {
+    if (!std::exchange(substitutes_, {}).empty()) {
+      select_sources();
+    }
+  } else if (is_late && now >= next_substitution_at_) {
+    next_substitution_at_ = now + kSubstitutionInterval;
+    substitutes_ = find_substitutes(now);
+    select_sources();
+  }
+}
+
+std::vector<CountedReplica> ArenaFeed::find_substitutes(Instant now) const {
+  const auto reaches_replicas = [this](NodeId router_id) {
+    const pb::NodeEntry* router = context_.cluster.find_node(router_id);
+    return router != nullptr &&
+           std::ranges::count_if(logged_replicas_, [&](const CountedReplica& replica) {
+             const pb::NodeEntry* simulator = context_.cluster.find_node(replica.node_id);
+             return simulator != nullptr && simulator->is_alive() &&
+                    std::ranges::count(router->load().unlinked_node_ids(), replica.node_id.value) ==
+                        0;
+           }) >= kSourceQuorumSize;
+  };
+  std::vector<NodeId> router_ids;
+  std::ranges::copy_if(context_.router_ids, std::back_inserter(router_ids), reaches_replicas);
+  // The map may not show a cut, so each attempt begins at another router.
+  const uint64_t offset = arena_id_.value + (now.time_since_epoch() / kSubstitutionInterval);
+  std::vector<CountedReplica> substitutes;
+  for (size_t index = 0; index < std::min<size_t>(router_ids.size(), kSourceQuorumSize); ++index) {
+    record_coverage("router.replica_substituted");
+    const NodeId router_id = router_ids[(offset + index) % router_ids.size()];
+    substitutes.push_back({.id = {router_id.value}, .node_id = router_id});
+  }
+  return substitutes;
 }
 
 protocol::StreamState ArenaFeed::compute_state(Instant now) const {

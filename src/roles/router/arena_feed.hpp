@@ -34,7 +34,7 @@ struct FeedContext {
 /// of its sources, and publishes frames, snapshots and the stream state to the viewer loops.
 ///
 /// The sources are the arena's replicas, or, on a second-tier router, its three first-tier routers.
-/// Either way two must agree, and one may fail unnoticed.
+/// Other routers substitute for replicas that this one does not reach. Two sources must agree.
 class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
  public:
   /// advance_if_idle() must be called this often.
@@ -121,11 +121,14 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void report_backlog(const VerifiedFrame& frame, Instant now);
   void publish(const FeedUpdate::Event& event);
   void publish_snapshot();
-  void match_readings(ReplicaId replica_id, const SourceReadings& readings);
+  void match_readings(NodeId node_id, ReplicaId replica_id, const SourceReadings& readings);
   void advance_view(Instant now);
   void finish_view_job(ViewJob& job);
   [[nodiscard]] std::vector<CountedReplica> find_first_tier() const;
   void check_relayed_stream(Instant now);
+  /// Updates `substitutes_`.
+  void check_replica_links(Instant now);
+  [[nodiscard]] std::vector<CountedReplica> find_substitutes(Instant now) const;
   [[nodiscard]] protocol::StreamState compute_state(Instant now) const;
 
   FeedContext& context_;
@@ -150,6 +153,9 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   Instant relayed_since_ = kNever;
   /// Set while the first tier is bypassed because it did not deliver in time.
   Instant direct_until_ = kNever;
+  /// Routers that are sources while fewer than two of `logged_replicas_` are linked.
+  std::vector<CountedReplica> substitutes_;
+  Instant next_substitution_at_ = Instant::min();
   SourceSubscriptions subscriptions_;
   FrameRelay relay_;
   FrameVerifier verifier_;

@@ -145,6 +145,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
       *load.mutable_lost_blobs() =
           describe_lost_blobs(partition.get_state(), partition.get_blobs());
       if (const auto status = node_.log_host.get_status(PartitionId{load.partition_id()})) {
+        load.set_voter_count(status->voter_ids.size());
         for (const std::vector<NodeId>* node_ids : {&status->voter_ids, &status->learner_ids}) {
           for (const NodeId node_id : *node_ids) {
             load.add_member_node_ids(node_id.value);

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/utf8.hpp"
 #include "simulation/formats/csv_field.hpp"
 
 namespace tickarena::match {
@@ -58,7 +59,8 @@ std::vector<Standing> rank_players(const Scoreboard& scoreboard, bool includes_w
 
 std::string quote_text(std::string_view text) {
   std::string quoted = "\"";
-  for (const char character : text) {
+  // A name from an uploaded checkpoint may be invalid UTF-8.
+  for (const char character : replace_invalid_utf8(text)) {
     if (character == '"' || character == '\\' || static_cast<unsigned char>(character) < ' ') {
       quoted += fmt::format("\\u{:04x}", int{character});
     } else {
@@ -308,7 +310,7 @@ std::string format_results_csv(const Results& results, const ParticipantNames& n
   }
   // The byte order mark makes spreadsheets read UTF-8.
   const bool is_ascii = std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
-  return is_ascii ? text : "\xEF\xBB\xBF" + text;
+  return is_ascii ? text : "\xEF\xBB\xBF" + replace_invalid_utf8(text);
 }
 
 }  // namespace tickarena::match

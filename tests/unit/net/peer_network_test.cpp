@@ -123,7 +123,13 @@ TEST_F(PeerNetworkTest, LinkClosesOnlyWithoutDialerAndData) {
   };
   send_for_10_s(kChannel);
   EXPECT_THAT(node_a->events, ElementsAre("connected"));
+  std::ostringstream log;
+  const auto previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "test", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
   send_for_10_s(Channel::kConsensus);
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_EQ(log.str(), "");
   EXPECT_FALSE(node_a->network.is_connected(kNodeB));
   EXPECT_FALSE(node_b->network.is_connected(kNodeA));
 }

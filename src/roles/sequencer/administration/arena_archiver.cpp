@@ -123,9 +123,8 @@ void ArenaArchiver::finish_change(ArenaId arena_id) {
   }
   if (can_load(arena_id)) {
     record_coverage("sequencer.request_during_archival");
-    load_arena(arena_id);
-    return;
   }
+  // Without the record, those whose clients still wait are deferred again, which starts a load.
   const auto requests = std::move(deferred_requests_.extract(arena_id).mapped());
   deferred_request_count_ -= requests.size();
   for (const DeferredRequest& request : requests) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "classroom_cluster.hpp"
@@ -105,6 +106,21 @@ class ControllerReplacement : public testing::TestWithParam<bool> {
   void restart_node(uint32_t node_id) {
     get_node(node_id).machine->kill_process();
     test_.cluster.start_node(get_node(node_id));
+  }
+
+  /// Returns the controller's voters after each sequencer has restarted with `host_ids`.
+  size_t count_voters_after_restarts(const Ids& host_ids) {
+    for (const SimulatedNode* node : test_.cluster.select_nodes(NodeRole::kSequencer)) {
+      if (node->is_running()) {
+        configure_hosts(node->config.node_id.value, host_ids);
+        restart_node(node->config.node_id.value);
+        test_.simulation.run_for(3s);
+      }
+    }
+    test_.run_until([&] { return test_.cluster.find_leader(kControllerPartitionId) != nullptr; });
+    return test_.cluster.find_leader(kControllerPartitionId)
+        ->find_member_status(kControllerPartitionId)
+        ->voter_ids.size();
   }
 
   void change_port(uint32_t node_id) {
@@ -263,6 +279,19 @@ TEST_P(ControllerReplacement, ConfigurationStillAddsTwoHosts) {
   configure_hosts(1, {1, 2, 4, 5, 6});
   restart_node(1);
   wait_for_hosts({1, 2, 4, 5, 6});
+}
+
+TEST_P(ControllerReplacement, ConfigurationUndoesAGrowth) {
+  ASSERT_EQ(count_voters_after_restarts({1, 2, 3, 4, 5}), 5);
+  EXPECT_EQ(count_voters_after_restarts({1, 2, 3}), 3);
+}
+
+/// Known issue U28: a committed list overrides the configuration, which may only be outdated.
+TEST_P(ControllerReplacement, ConfigurationUndoesAGrowthAfterAReplacement) {
+  replace_dead_host(3, 4, {1, 2, 4});
+  ASSERT_EQ(count_voters_after_restarts({1, 2, 4, 5, 6}), 5);
+  const size_t voter_count = count_voters_after_restarts({1, 2, 4});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(voter_count, 3), "voter_count");
 }
 
 TEST_P(ControllerReplacement, NewClusterOnTheConfiguredHostsIsFollowed) {

@@ -203,18 +203,27 @@ TEST_F(UnreachableReplicas, ViewsResumeIfOnlyADrainedRouterReachesTheSimulators)
   }
 }
 
-/// A known issue: replicas move only from a simulator that no router reaches.
 TEST_F(UnreachableReplicas, ViewsResumeIfAnotherRouterReachesTheSimulators) {
   routers_.pop_back();
   cut_simulators(2);
-  int stale_view_count = 0;
-  // The students of the first router.
-  for (size_t index = 0; index < test_.students.size(); index += 2) {
-    if (test_.students[index]->update_times.back() < test_.simulation.get_time() - 10s) {
-      ++stale_view_count;
-    }
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_view_count, 0), "stale_view_count");
+  EXPECT_GT(event_counts_["router.replica_substituted"], 0);
+  expect_frames();
+}
+
+TEST_F(UnreachableReplicas, ViewsResumeIfTwoOtherRoutersReachAllSimulators) {
+  test_.cluster.add_node(NodeRole::kRouter);
+  test_.simulation.run_for(2s);
+  routers_.pop_back();
+  cut_simulators(5);
+  expect_frames();
+}
+
+/// Known issue U27: two sources must agree, and one other router is only one.
+TEST_F(UnreachableReplicas, ViewsResumeIfOneOtherRouterReachesAllSimulators) {
+  routers_.pop_back();
+  cut_simulators(5);
+  const bool are_live = test_.are_all_students_live();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_live), "are_live");
 }
 
 TEST_F(UnreachableReplicas, DrainKeepsTwoReachableReplicas) {

@@ -169,13 +169,26 @@ TEST_P(RevocationPaths, LinkThatIsBeingStoredIsNotSigned) {
   const auto response =
       test_.start_request(*gateway, sign_token(Role::kAdmin), {"POST", "/v1/tokens", {}, body});
   test_.simulation.run_for(200ms);
-  revoke_tokens();
+  // The paused members keep the revocation of a subject from being confirmed.
+  std::shared_ptr<std::optional<HttpResponse>> revocation;
+  if (std::get<1>(GetParam())) {
+    revoke_tokens();
+  } else {
+    revocation = test_.start_request(
+        *gateways_[0], test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin"),
+        {"POST", "/v1/revocations", {}, fmt::format(R"({{"subject": "{}"}})", kSubject)});
+    test_.run_until([&] { return gateway->node->get_cluster().get_map().revocations_size() == 1; });
+  }
   ASSERT_FALSE(response->has_value());
   for (dst::SimulatedNode* member : members) {
     member->machine->set_paused(false);
   }
   test_.run_until([&] { return response->has_value(); });
   EXPECT_EQ(response->value().status, 401) << response->value().body;
+  if (revocation) {
+    test_.run_until([&] { return revocation->has_value(); });
+    EXPECT_EQ(revocation->value().status, 201);
+  }
 }
 
 TEST_P(RevocationPaths, OnlyALinkIsIssuedWithoutTheController) {
@@ -324,14 +337,25 @@ TEST_P(RevokedStudent, KeepsItsViewWhileThePathToTheLeaderFlaps) {
 /// sequencers.
 class SplitNetwork : public RevocationPaths {
  protected:
-  /// `far_nodes` stay with those members.
-  void split_network(Nodes far_nodes) {
+  [[nodiscard]] Nodes list_members() const {
+    Nodes members;
     for (const uint32_t node_id : gateways_[0]
                                       ->node->get_cluster()
                                       .find_partition(get_partition_id(test_.arena_ids[0]))
                                       ->desired_node_ids()) {
-      far_nodes.push_back(sequencers_.at(node_id - 1));
+      members.push_back(sequencers_.at(node_id - 1));
     }
+    return members;
+  }
+
+  /// `far_nodes` stay with those members.
+  void split_network(Nodes far_nodes) {
+    std::ranges::copy(list_members(), std::back_inserter(far_nodes));
+    isolate_nodes(std::move(far_nodes));
+  }
+
+  void isolate_nodes(Nodes far_nodes) {
+    near_nodes_.clear();
     for (dst::SimulatedNode& node : test_.cluster.get_nodes()) {
       if (std::ranges::count(far_nodes, &node) == 0) {
         near_nodes_.push_back(&node);
@@ -394,8 +418,56 @@ TEST_P(SplitNetwork, RevocationIsNotConfirmedWhileTheMembersAreUnknown) {
   EXPECT_EQ(list_links(token), 401);
 }
 
-TEST_P(SplitNetwork, RevocationIsConfirmedIfAllGatewaysAndRoutersHaveIt) {
+TEST_P(SplitNetwork, RevocationIsNotConfirmedWhileAGatewayCouldRestartBeyondTheSplit) {
+  const std::string token = sign_token(Role::kAdmin);
   split_network({});
+  EXPECT_EQ(revoke_subject().status, 504);
+  set_cut(far_nodes_, near_nodes_, false);
+  EXPECT_EQ(revoke_subject().status, 201);
+  EXPECT_EQ(list_links(token), 401);
+}
+
+TEST_P(SplitNetwork, RevocationIsNotConfirmedAfterTheMapHasDroppedTheFarGateway) {
+  split_network({gateways_[1]});
+  test_.simulation.run_for(5s);
+  const std::string path = fmt::format("/v1/nodes/{}", gateways_[1]->config.node_id);
+  // The controller removes it by itself after an hour.
+  ASSERT_LT(send_admin_request({"POST", path + "/drain"}).status, 300);
+  const HttpResponse removal = send_admin_request({"DELETE", path});
+  ASSERT_LT(removal.status, 300) << removal.body;
+  EXPECT_EQ(revoke_subject().status, 504);
+}
+
+/// One member of the arena's partition and a gateway lose all other nodes.
+class RestartBeyondSplit : public SplitNetwork {
+ protected:
+  RestartBeyondSplit() {
+    isolate_nodes({members_[0], gateways_[1]});
+    test_.simulation.run_for(5s);
+  }
+
+  Nodes members_ = list_members();
+};
+
+TEST_P(RestartBeyondSplit, MembersThatConfirmedARevocationBringItAlong) {
+  const std::string token = sign_token(Role::kAdmin);
+  revoke_tokens();
+  test_.simulation.run_for(1s);
+  for (dst::SimulatedNode* member : std::span(members_).subspan(1)) {
+    member->machine->kill_process();
+  }
+  test_.simulation.get_network().heal();
+  split_network({gateways_[1]});
+  test_.cluster.start_all_nodes();
+  test_.simulation.run_for(15s);
+  ASSERT_NE(test_.cluster.find_leader(get_partition_id(test_.arena_ids[0])), nullptr);
+  EXPECT_EQ(list_links(token), 401);
+}
+
+TEST_P(RestartBeyondSplit, MemberThatCannotStoreARevocationDoesNotConfirmIt) {
+  members_[1]->machine->get_disk().set_full(true);
+  EXPECT_EQ(revoke_subject().status, 504);
+  members_[1]->machine->get_disk().set_full(false);
   EXPECT_EQ(revoke_subject().status, 201);
 }
 
@@ -455,6 +527,8 @@ std::string name_parameters(const testing::TestParamInfo<std::tuple<bool, bool>>
 INSTANTIATE_TEST_SUITE_P(, RevocationPaths, testing::Combine(testing::Bool(), testing::Bool()),
                          name_parameters);
 INSTANTIATE_TEST_SUITE_P(, RevokedStudent, testing::Combine(testing::Bool(), testing::Bool()),
+                         name_parameters);
+INSTANTIATE_TEST_SUITE_P(, RestartBeyondSplit, testing::Combine(testing::Bool(), testing::Bool()),
                          name_parameters);
 INSTANTIATE_TEST_SUITE_P(, SplitNetwork, testing::Combine(testing::Bool(), testing::Values(false)),
                          name_parameters);

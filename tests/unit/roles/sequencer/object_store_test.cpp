@@ -224,6 +224,28 @@ TEST_F(ObjectStorage, EvictedArenaIsUnavailableAndNotLostWhileReadsFail) {
   EXPECT_EQ(export_commands(), commands);
 }
 
+TEST_F(ObjectStorage, AbandonedOpeningsDoNotAccumulateWhileTheStoreIsDown) {
+  evict_lesson();
+  bucket->fault = BucketFault::kDown;
+  const NodeId leader_id = wait_for_leader();
+  pb::OpenSession request;
+  request.set_arena_id(arena_id.value);
+  request.set_subject("ada");
+  request.set_session_id(8);
+  request.set_epoch(1);
+  request.set_first_unresolved_sequence(1);
+  // More than a partition defers at a time.
+  for (int count = 1; count <= 66'000; ++count) {
+    get_gateway().close_session(get_gateway().open_session(leader_id, request));
+    if (count % 2'000 == 0) {
+      simulation.run_for(1s);
+    }
+  }
+  EXPECT_THAT(read_tick(1).error_message(), HasSubstr("object store"));
+  bucket->fault = BucketFault::kNone;
+  EXPECT_EQ(export_commands(), commands);
+}
+
 TEST_F(ObjectStorage, SequencerWithoutTheStoreNamesTheCause) {
   evict_lesson();
   uses_bucket = false;

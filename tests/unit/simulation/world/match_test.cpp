@@ -202,6 +202,16 @@ TEST_F(MatchTest, ResultsStateHowManyRoundsTheWorldHasDropped) {
               testing::HasSubstr(R"("omitted_round_count":2,"rounds":[{"round":3,)"));
 }
 
+TEST_F(MatchTest, ResultsAreValidUtf8WhateverAnImportedNameHolds) {
+  create_match(kRingFields);
+  start_round();
+  match::Results results = get_world().collect_results().value();
+  results.definition.teams.at(0).name = "R\xFF\xC3\xA9";
+  const auto has_name = testing::HasSubstr("\"R\xEF\xBF\xBD\xC3\xA9\"");
+  EXPECT_THAT(match::format_results_json(results, {}), has_name);
+  EXPECT_THAT(match::format_results_csv(results, {}), has_name);
+}
+
 TEST_F(MatchTest, ForkKeepsScoresWithoutGivingThemToItsOwnParticipants) {
   create_match(kRingFields);
   start_round();
