@@ -12,7 +12,7 @@ without the closing. The file `cluster_version` only makes the refusal early and
 and gets no link.
 
 **Snapshots follow the log,** not the binary or the map. Otherwise a newer follower would write a snapshot that its own rollback cannot read.
-Sequencers report their version, so a forced recovery of the controller cannot lower it.
+Nodes report their version, so a forced recovery of the controller cannot lower it.
 
 **Testing needs two releases.** A second build of the tree would double the build time. Instead the table is a parameter of the node. The older
 test release runs engine 3, and the newer one adds engine 4 and higher format numbers. So the engine really changes, but no record's layout does.

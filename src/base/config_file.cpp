@@ -30,7 +30,7 @@ void visit_keys(Visitor& visitor, ClusterConfig& cluster) {
   visitor.visit_key("id", cluster.id, Presence::kRequired);
   visitor.visit_key("controllers", cluster.controllers, Presence::kRequired);
   visitor.visit_key("replication_factor", cluster.replication_factor);
-  visitor.visit_key("partition_count_min", cluster.partition_count_min);
+  visitor.visit_key("partition_count_min", cluster.partition_count_min, Presence::kOmittedIfEmpty);
   visitor.visit_key("ca_file", cluster.ca_file);
   visitor.visit_key("instance_id", cluster.instance_id, Presence::kOmittedIfEmpty);
 }

@@ -21,7 +21,8 @@ void ClusterClient::send_controller_replacement(NodeId node_id, NodeId replaceme
   if (version_ < kSecondClusterVersion) {
     callback(make_error(ErrorCode::kUnsupportedVersion,
                         "replacing a host of the controller needs cluster_version={}, and the "
-                        "cluster has {}; upgrade all nodes, and run `tickarena finalize-upgrade`",
+                        "cluster has {}; upgrade all nodes, and run `tickarena finalize-upgrade`, "
+                        "or start the host again under its id, on an empty directory if need be",
                         kSecondClusterVersion, version_));
     return;
   }

@@ -27,6 +27,7 @@ Certificates, the proxy, alerts, drains and the command line.
 - [`wait` succeeded with expired node certificates](bug-expired-certificate-not-reported.md)
 - [`wait` missed an expired intermediate CA](bug-expired-intermediate-not-reported.md)
 - [An expiry after a CA's gap named the wrong file](bug-expiry-after-gap-names-ca.md)
+- [After a forced recovery that lost the finalization, no arena could be created](bug-forced-recovery-undoes-finalization.md)
 - [HAProxy held each attempt at a dead router for 3 s](bug-haproxy-retries-dead-router.md)
 - [Above 64 nodes, the controller's outage isolated idle nodes](bug-idle-nodes-isolated-without-controller.md)
 - [`init --add` refused wildcard listeners](bug-init-add-wildcard-listener.md)
@@ -53,6 +54,7 @@ Certificates, the proxy, alerts, drains and the command line.
 - [`ArenaSuspended` resolved while the arena was still suspended](bug-suspension-alert-resolves.md)
 - [One viewer fired `ArenasPaused` on a healthy cluster](bug-unknown-partition-fires-alert.md)
 - [Links on demand filled the logs of a large cluster](bug-unused-links-fill-the-log.md)
+- [An added node could not roll back, and three commands named each other as the remedy](bug-upgrade-dead-ends.md)
 - [A valid node certificate was reported as expired](bug-valid-certificate-reported-as-expired.md)
 - [`wait` blocked midway through a rolling change to five controllers](bug-wait-between-added-controllers.md)
 - [`wait` succeeded on a cluster without simulators or routers](bug-wait-without-simulators.md)

@@ -401,7 +401,14 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
             .has_reported = true,
             .is_idle = report.is_idle()};
   cluster_.get_map_sender().record_report(node_id, report);
-  if (report.description().role() == pb::NODE_ROLE_SEQUENCER) {
+  // After a forced recovery, only the other roles may remember a finalization. They can cause no
+  // more than a request for one could.
+  const auto supports_version = [&](const auto& entry) {
+    return entry.second.version_max() >= report.cluster_version();
+  };
+  if (report.description().role() == pb::NODE_ROLE_SEQUENCER ||
+      (report.cluster_version() > version_ && !nodes_.empty() &&
+       std::ranges::all_of(nodes_, supports_version))) {
     leadership_->reported_version =
         std::max(leadership_->reported_version, report.cluster_version());
   }

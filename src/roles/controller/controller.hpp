@@ -86,7 +86,7 @@ class Controller final : private StateMachineProvider,
     /// True after a forced recovery, until the linked nodes have reported what they retain.
     bool is_collecting = false;
     uint32_t requested_partition_count = 0;
-    /// The highest cluster version that a sequencer has reported.
+    /// The highest cluster version that a node has reported.
     uint32_t reported_version = 0;
     /// By then every live node has reported.
     Instant reports_complete_time{};

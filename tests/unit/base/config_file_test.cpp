@@ -57,6 +57,12 @@ TEST(ConfigFile, FormatRoundTrips) {
   EXPECT_EQ(parse_node_config(format_node_config(config)).value(), config);
 }
 
+/// Release 0.4.0 refuses an unknown key, and a node must be able to roll back to it.
+TEST(ConfigFile, NewerKeyIsOmittedAtItsDefault) {
+  EXPECT_THAT(format_node_config(parse_node_config(kGatewayDocument).value()),
+              testing::Not(HasSubstr("partition_count_min")));
+}
+
 TEST(ConfigFile, AcceptsByteOrderMarkAndCrLf) {
   std::string document = "\xEF\xBB\xBF";
   for (const char character : kGatewayDocument) {

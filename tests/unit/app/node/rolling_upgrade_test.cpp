@@ -174,6 +174,30 @@ TEST_F(RollingUpgrade, NodesThatRollBackDuringTheFinalizationAreRefused) {
   test_.run_until([&] { return find_cluster_problems(get_gateway_view()).empty(); });
 }
 
+TEST_F(RollingUpgrade, FinalizationOutlastsAForcedRecoveryOnASequencerThatMissedIt) {
+  roll_to(/*is_newer=*/true);
+  const ClassroomCluster::Nodes sequencers = test_.cluster.select_nodes(NodeRole::kSequencer);
+  const PartitionId last_id = test_.cluster.find_last_partition_id();
+  sequencers[0]->machine->kill_process();
+  test_.simulation.run_for(3s);
+  ASSERT_EQ(finalize_upgrade().status, 200);
+  test_.simulation.run_for(1s);
+  for (const dst::SimulatedNode* lost_node : {sequencers[1], sequencers[2]}) {
+    lost_node->machine->kill_process();
+    lost_node->machine->get_disk().restore_image(DiskImage{});
+  }
+  test_.cluster.start_all_nodes();
+  for (PartitionId id = kControllerPartitionId; id <= last_id; id = id.next()) {
+    test_.simulation.run_for(5s);
+    ASSERT_TRUE(sequencers[0]->node->find_log_host()->force_recovery(id, /*is_dry_run=*/false));
+    test_.run_until([&] { return test_.cluster.find_leader(id) != nullptr; });
+  }
+  test_.simulation.run_for(5s);
+  const HttpResponse response =
+      send_request("POST", "/v1/arenas", R"({"name": "new", "scene": {}})");
+  EXPECT_EQ(response.status, 201) << response.body;
+}
+
 TEST_F(RollingUpgrade, ControllerHostIsReplacedOnlyAfterTheFinalization) {
   roll_to(/*is_newer=*/true);
   dst::SimulatedNode& spare = test_.cluster.add_node(NodeRole::kSequencer);
@@ -183,7 +207,8 @@ TEST_F(RollingUpgrade, ControllerHostIsReplacedOnlyAfterTheFinalization) {
     return send_request("POST", "/v1/nodes/1/replace-controller",
                         fmt::format(R"({{"replacement_node_id": {}}})", spare.config.node_id));
   };
-  EXPECT_THAT(replace_host().body, HasSubstr("finalize-upgrade"));
+  EXPECT_THAT(replace_host().body,
+              testing::AllOf(HasSubstr("finalize-upgrade"), HasSubstr("under its id")));
   EXPECT_FALSE(get_gateway_view().get_controller_hosts().is_committed());
   EXPECT_EQ(finalize_upgrade().status, 200);
   EXPECT_EQ(replace_host().status, 204);
