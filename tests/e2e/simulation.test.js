@@ -165,6 +165,18 @@ test("a sensor read renews the wheel speeds", async () => {
   assert.ok(Math.abs((await robot.getX()) - 4.05) < 0.05);
 });
 
+test("short waits add up", async () => {
+  for (const count of [400, 200, 80]) {
+    const simulation = await createSimulation(EMPTY_SCENE);
+    const [robot, startCount] = [new Robot(simulation), simulation.stepCount];
+    await robot.setWheelSpeeds(1, 1);
+    for (let index = 0; index < count; index++) {
+      await robot.waitSeconds(2 / count);
+    }
+    assert.equal(simulation.stepCount - startCount, 120);
+  }
+});
+
 test("the gripper repeats a late command, and throws for a refused one", async () => {
   const simulation = await createSimulation({
     rover_starts: [{ position: [0, 0] }],

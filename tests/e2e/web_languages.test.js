@@ -299,3 +299,18 @@ for (let index = 0; index < 40; index++) {
 console.log("counts", [...tickCounts].join());`;
   assert.equal((await runProgram(page, source, "counts")).split("\n")[0], "counts 2");
 });
+
+test("wheel speeds last through a timer, and expire when the program finishes", async (t) => {
+  const page = await openEditor(t, "JavaScript");
+  // An expired drive ends after 1.2 m.
+  const source = `await robot.setWheelSpeeds(1, 1);
+while (arena.getRover().x < 2) await new Promise((resolve) => setTimeout(resolve, 50));`;
+  assert.equal(await runProgram(page, source), "Finished.");
+  const displacement = await page.evaluate(async () => {
+    await arena.waitForSteps(300);
+    const { x } = arena.getRover();
+    await arena.waitForSteps(60);
+    return arena.getRover().x - x;
+  });
+  assert.ok(Math.abs(displacement) < 0.1, `displacement=${displacement}`);
+});

@@ -4,3 +4,16 @@ In an independent fault test, a loop that read a sensor every 0.2 s drove 2.3 m 
 which a loop reaches at each 17th read. Every read now renews a drive that is due, in both SDKs.
 
 Tests: sdk/python/tests/test_simulation.py and tests/e2e/simulation.test.js.
+
+## In other waits
+
+**Found by** an independent browser test. Two seconds at 1 m/s gave 1.11 m with `setTimeout()` or `arena.waitForTick()`, 0.42 m with 400 waits of 5 ms, and 3.35 m with 200 of 10 ms.
+
+**Cause.** Only the methods of `Robot` renewed the drive, and each wait was rounded to whole steps by itself.
+
+**Fix.** The C++ core renews the drive until the rover's next drive or move, so neither SDK has that logic. A tick listener was not built: Python has none, and it would keep a program in the page
+from finishing. The page ends the renewal with the program. A wait's rounding error counts toward the next wait.
+
+**Cost.** The rover of an idle program keeps driving while its client is open, as in a notebook. Steering by keys now ends the program's wheel speeds.
+
+**Tests.** `test_wheel_speeds_last_through_any_wait_until_another_drive_or_a_reset`, `test_short_waits_add_up`, "short waits add up" and "wheel speeds last through a timer".

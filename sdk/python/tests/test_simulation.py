@@ -94,6 +94,28 @@ class SimulationTest(unittest.TestCase):
             robot.measure_distance()
         self.assertAlmostEqual(robot.get_x(), 4.05, delta=0.05)
 
+    def test_wheel_speeds_last_through_any_wait_until_another_drive_or_a_reset(self):
+        for end_drive, distance in (
+            (lambda simulation: simulation.drive(0, 0), 3.05),
+            (lambda simulation: Robot(simulation).drive_distance(1), 4.05),
+            (lambda simulation: simulation.reset(), 0),
+        ):
+            simulation = Simulation(EMPTY_SCENE)
+            Robot(simulation).set_wheel_speeds(1, 1)
+            simulation.step(180)
+            end_drive(simulation)
+            simulation.step(180)
+            self.assertAlmostEqual(Robot(simulation).get_x(), distance, delta=0.05)
+
+    def test_short_waits_add_up(self):
+        for count, seconds in ((400, 0.005), (200, 0.01), (80, 0.025)):
+            simulation = Simulation(EMPTY_SCENE)
+            robot, start_count = Robot(simulation), simulation.step_count
+            robot.set_wheel_speeds(1, 1)
+            for _ in range(count):
+                robot.wait_seconds(seconds)
+            self.assertEqual(simulation.step_count - start_count, 120)
+
     def test_gripper_repeats_a_late_command_and_raises_for_a_refused_one(self):
         simulation = Simulation(GRIPPER_SCENE)
         robot, set_gripper = Robot(simulation), simulation.set_gripper

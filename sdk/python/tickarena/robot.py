@@ -13,8 +13,7 @@ _COLOR_NAMES = "black blue green cyan red magenta yellow white".split()
 _WHEEL_SPEED_MAX = 10
 # 20 commands per second; the limit is 30.
 _COMMAND_INTERVAL_STEPS = 3
-_REFRESH_INTERVAL_STEPS = 15
-# The rover of a program that has ended stops driving after this time.
+# The C++ core renews the drive. A rover whose client has gone stops driving after this time.
 _DRIVE_DURATION_TICKS = 40
 # After this many reads in a row, one waits for a step, so that a polling loop lets time pass.
 _READ_COUNT_MAX = 16
@@ -25,10 +24,8 @@ class Robot:
 
     def __init__(self, arena: Arena | Simulation) -> None:
         self._arena = arena
-        self._wheel_speeds: tuple[float, float] | None = None
-        self._refresh_step_count = 0
-        # The steps that the last set_wheel_speeds() took, which count toward a following wait.
-        self._credited_step_count = 0
+        # These count toward a following wait: the steps of set_wheel_speeds(), or a rounding error.
+        self._credited_step_count = 0.0
         self._read_count = 0
 
     def drive_distance(self, distance: float, speed: float | None = None) -> bool:
@@ -44,27 +41,24 @@ class Robot:
         return self._move_rover(speed, heading=heading)
 
     def set_wheel_speeds(self, left: float, right: float) -> None:
-        """The wheels keep these speeds, in m/s, while the program waits or reads sensors."""
+        """The wheels keep these speeds, in m/s, until the rover's next drive or move."""
         for name, speed in (("left", left), ("right", right)):
             if not abs(speed) <= _WHEEL_SPEED_MAX:
                 message = f"{name}={speed} must be from -{_WHEEL_SPEED_MAX} to {_WHEEL_SPEED_MAX}"
                 raise TickarenaError("invalid_argument", message)
-        self._wheel_speeds = (left, right)
-        self._refresh_step_count = 0
-        self._wait_for_steps(_COMMAND_INTERVAL_STEPS)
-        self._credited_step_count = _COMMAND_INTERVAL_STEPS
+        self._send_drive(left, right, is_repeated=True)
 
     def stop_wheels(self) -> None:
-        self.set_wheel_speeds(0, 0)
-        self._wheel_speeds = None
+        self._send_drive(0, 0, is_repeated=False)
 
     def wait_seconds(self, seconds: float) -> None:
-        step_count = math.floor(seconds * TICKS_PER_SECOND + 0.5) - self._credited_step_count
+        exact_count = max(seconds, 0) * TICKS_PER_SECOND - self._credited_step_count
+        step_count = max(math.floor(exact_count + 0.5), 0)
         if step_count > 0:
             self._wait_for_steps(step_count)
         else:
             self._count_read()
-        self._credited_step_count = 0
+        self._credited_step_count = step_count - exact_count
 
     def measure_distance(self, degrees: float = 0) -> float:
         """From the rover's center to the next body, at `degrees` from its heading; at most 100."""
@@ -113,8 +107,12 @@ class Robot:
         while not self.is_playing():
             self._wait_for_steps(1)
 
+    def _send_drive(self, left: float, right: float, is_repeated: bool) -> None:
+        self._arena.drive(left, right, _DRIVE_DURATION_TICKS, is_repeated=is_repeated)
+        self._wait_for_steps(_COMMAND_INTERVAL_STEPS)
+        self._credited_step_count = _COMMAND_INTERVAL_STEPS
+
     def _move_rover(self, speed: float | None, **fields: float) -> bool:
-        self._wheel_speeds = None
         self._credited_step_count = self._read_count = 0
         if speed is not None:
             fields["speed"] = speed
@@ -151,23 +149,10 @@ class Robot:
         return rover
 
     def _count_read(self) -> None:
-        self._refresh_drive()
         self._read_count += 1
         if self._read_count > _READ_COUNT_MAX:
             self._wait_for_steps(1)
 
-    def _refresh_drive(self) -> None:
-        if self._wheel_speeds and self._arena.step_count >= self._refresh_step_count:
-            self._refresh_step_count = self._arena.step_count + _REFRESH_INTERVAL_STEPS
-            self._arena.drive(*self._wheel_speeds, _DRIVE_DURATION_TICKS)
-
     def _wait_for_steps(self, step_count: int) -> None:
-        """Keeps the wheels turning meanwhile."""
         self._credited_step_count = self._read_count = 0
-        end_count = self._arena.step_count + step_count
-        while (current_count := self._arena.step_count) < end_count:
-            self._refresh_drive()
-            wake_count = end_count
-            if self._wheel_speeds:
-                wake_count = min(end_count, self._refresh_step_count)
-            self._arena.wait_for_steps(wake_count - current_count)
+        self._arena.wait_for_steps(step_count)

@@ -289,6 +289,11 @@ export class Arena extends WorldView {
     return this.sendCommand("move", options);
   }
 
+  /** @internal Lets the wheel speeds of a Robot expire. It sends nothing. */
+  endRepetition(): void {
+    void this.sendCommand("end_repetition");
+  }
+
   applyForce(options: types.ForceOptions) {
     return this.sendCommand("force", options, { durationTicks: DEFAULT_DURATION_TICKS });
   }

@@ -14,8 +14,7 @@ export const COLOR_NAMES = "black blue green cyan red magenta yellow white".spli
 const WHEEL_SPEED_MAX = 10;
 /** 20 commands per second; the limit is 30. */
 const COMMAND_INTERVAL_STEPS = 3;
-const REFRESH_INTERVAL_STEPS = 15;
-/** The rover of a program that has ended stops driving after this time. */
+/** The C++ core renews the drive. A rover whose client has gone stops driving after this time. */
 const DRIVE_DURATION_TICKS = 40;
 /** After this many reads in a row, one waits for a step, so that a polling loop lets time pass. */
 const READ_COUNT_MAX = 16;
@@ -31,7 +30,6 @@ export type RobotArena = Pick<
   | "moveRover"
   | "participantId"
   | "setGripper"
-  | "stepCount"
   | "waitForSteps"
 >;
 
@@ -93,9 +91,7 @@ export class RobotSensors {
  * meters, angles in counterclockwise degrees, and times in simulated seconds.
  */
 export class Robot {
-  private wheelSpeeds?: { left: number; right: number };
-  private sentStepCount = 0;
-  /** The steps that the last setWheelSpeeds() took, which count toward a following wait. */
+  /** The steps that count toward a following wait: those of setWheelSpeeds(), or a rounding error. */
   private creditedStepCount = 0;
   private readCount = 0;
   private readonly sensors: RobotSensors;
@@ -119,7 +115,7 @@ export class Robot {
     return this.moveRover({ heading, speed });
   }
 
-  /** The wheels keep these speeds, in m/s, while the program waits or reads sensors. */
+  /** The wheels keep these speeds, in m/s, until the rover's next drive or move. */
   async setWheelSpeeds(left: number, right: number): Promise<void> {
     for (const [name, speed] of Object.entries({ left, right })) {
       checkNumber(name, speed);
@@ -128,22 +124,19 @@ export class Robot {
         throw new TickarenaError("invalid_argument", message);
       }
     }
-    this.wheelSpeeds = { left, right };
-    this.sentStepCount = -Infinity;
-    await this.waitForSteps(COMMAND_INTERVAL_STEPS);
-    this.creditedStepCount = COMMAND_INTERVAL_STEPS;
+    await this.sendDrive(left, right, true);
   }
 
-  async stopWheels(): Promise<void> {
-    await this.setWheelSpeeds(0, 0);
-    this.wheelSpeeds = undefined;
+  stopWheels(): Promise<void> {
+    return this.sendDrive(0, 0, false);
   }
 
   async waitSeconds(seconds: number): Promise<void> {
     checkNumber("seconds", seconds);
-    const stepCount = Math.round(seconds * TICKS_PER_SECOND) - this.creditedStepCount;
+    const exactCount = Math.max(seconds, 0) * TICKS_PER_SECOND - this.creditedStepCount;
+    const stepCount = Math.max(Math.round(exactCount), 0);
     await (stepCount > 0 ? this.waitForSteps(stepCount) : this.readSensor(() => undefined));
-    this.creditedStepCount = 0;
+    this.creditedStepCount = stepCount - exactCount;
   }
 
   /** From the rover's center to the next body, at `degrees` from its heading; at most 100. */
@@ -190,8 +183,14 @@ export class Robot {
     }
   }
 
+  private async sendDrive(left: number, right: number, isRepeated: boolean): Promise<void> {
+    const options = { left, right, durationTicks: DRIVE_DURATION_TICKS, isRepeated };
+    void this.arena.drive(options);
+    await this.waitForSteps(COMMAND_INTERVAL_STEPS);
+    this.creditedStepCount = COMMAND_INTERVAL_STEPS;
+  }
+
   private async moveRover(options: MoveOptions): Promise<boolean> {
-    this.wheelSpeeds = undefined;
     this.creditedStepCount = this.readCount = 0;
     const outcome = await this.arena.moveRover(options);
     if (outcome.status === "refused") {
@@ -217,31 +216,14 @@ export class Robot {
   }
 
   private async readSensor<Value>(read: () => Value): Promise<Value> {
-    this.refreshDrive();
     if (++this.readCount > READ_COUNT_MAX) {
       await this.waitForSteps(1);
     }
     return read();
   }
 
-  private refreshDrive(): void {
-    const { arena } = this;
-    if (this.wheelSpeeds && arena.stepCount >= this.sentStepCount + REFRESH_INTERVAL_STEPS) {
-      this.sentStepCount = arena.stepCount;
-      void arena.drive({ ...this.wheelSpeeds, durationTicks: DRIVE_DURATION_TICKS });
-    }
-  }
-
-  /** Keeps the wheels turning meanwhile. */
   private async waitForSteps(stepCount: number): Promise<void> {
-    const { arena } = this;
     this.creditedStepCount = this.readCount = 0;
-    for (const endCount = arena.stepCount + stepCount; arena.stepCount < endCount;) {
-      this.refreshDrive();
-      const refreshCount = this.wheelSpeeds
-        ? this.sentStepCount + REFRESH_INTERVAL_STEPS
-        : Infinity;
-      await arena.waitForSteps(Math.min(endCount, refreshCount) - arena.stepCount);
-    }
+    await this.arena.waitForSteps(stepCount);
   }
 }

@@ -1,12 +1,15 @@
 #include "client/binding/bound_participant.hpp"
 
 #include <cmath>
+#include <tuple>
 
 #include "client/binding/command_parser.hpp"
 #include "client/protocol/common_messages.hpp"
 
 namespace tickarena::binding {
 namespace {
+
+constexpr uint64_t kRenewalIntervalStepCount = 15;
 
 /// A motion needs only the pose and the velocity.
 protocol::SensorSettings make_motion_sensor() {
@@ -32,6 +35,11 @@ Result<void> BoundParticipant::start_command(Instant now, std::string_view text,
     return make_error(ErrorCode::kInvalidArgument, "tick={} must be a non-negative integer",
                       target_tick);
   }
+  if (text == "end_repetition") {
+    end_repetition();
+    report_applied(last_host_id_, {}, view::CommandResult{});
+    return {};
+  }
   if (const std::optional<Result<MotionRequest>> request = parse_motion(text)) {
     TICKARENA_RETURN_IF_ERROR(*request);
     if (target_tick != 0) {
@@ -39,6 +47,7 @@ Result<void> BoundParticipant::start_command(Instant now, std::string_view text,
                         "a move starts at once, and cannot be scheduled for tick={}", target_tick);
     }
     end_motion("interrupted");
+    end_repetition();
     motion_.emplace(**request);
     motion_host_id_ = last_host_id_;
     ++last_drive_id_;
@@ -51,12 +60,13 @@ Result<void> BoundParticipant::start_command(Instant now, std::string_view text,
   }
   const Result<world::Command> command = parse_command(text);
   TICKARENA_RETURN_IF_ERROR(command);
-  if (const auto* drive = std::get_if<world::DriveCommand>(&*command);
-      motion_ && drive != nullptr) {
+  if (const auto* drive = std::get_if<world::DriveCommand>(&*command)) {
     const view::View* view = find_view();
     if (drive->body_id == world::kOwnRover ||
         (view != nullptr && drive->body_id == find_rover(*view))) {
       end_motion("interrupted");
+      repeated_drive_ = is_repeated_drive(text) ? std::optional(*drive) : std::nullopt;
+      repeated_step_count_ = view != nullptr ? view->get_step_count() : 0;
     }
   }
   return send_command(now, last_host_id_, *command, Tick{static_cast<uint64_t>(target_tick)});
@@ -92,7 +102,19 @@ void BoundParticipant::add_motion_view() {
   }
 }
 
+void BoundParticipant::renew_drive(Instant now) {
+  const view::View* view = repeated_drive_ ? find_view() : nullptr;
+  // A count that a new log generation has taken back is due as well.
+  if (repeated_drive_ && view != nullptr &&
+      view->get_step_count() - repeated_step_count_ >= kRenewalIntervalStepCount) {
+    repeated_step_count_ = view->get_step_count();
+    // The next renewal replaces a refused one.
+    std::ignore = send_command(now, ++last_drive_id_, *repeated_drive_, {});
+  }
+}
+
 void BoundParticipant::update_motion(Instant now) {
+  renew_drive(now);
   add_motion_view();
   if (motion_ && find_view() != nullptr) {
     if (const auto drive = motion_->update_motion(find_rover_state())) {

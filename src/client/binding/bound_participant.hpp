@@ -14,6 +14,8 @@ namespace tickarena::binding {
 class BoundParticipant : public Handle {
  public:
   /// Returns the id that the command's events carry. A motion is one command for the host.
+  /// So is a drive with `is_repeated=1`, which is renewed until the rover's next drive or motion,
+  /// or the command "end_repetition".
   uint64_t submit_command(Instant now, std::string_view text, double target_tick);
   /// These output the oldest event and return its size, or 0. The second also removes it.
   size_t peek_event() { return events_.empty() ? 0 : output_text(events_.front()); }
@@ -41,6 +43,7 @@ class BoundParticipant : public Handle {
   void update_motion(Instant now);
   /// Ends the running motion, if any, with the outcome `status`.
   void end_motion(std::string_view status);
+  void end_repetition() { repeated_drive_.reset(); }
 
   void report_pending(uint64_t id);
   void report_acknowledged(uint64_t id, Tick tick);
@@ -54,10 +57,11 @@ class BoundParticipant : public Handle {
   void add_event(std::string_view type, std::string_view fields, ByteView payload = {});
 
  private:
-  /// The ids of a motion's drives start here, and never reach the host.
+  /// The ids of a motion's drives and of renewals start here, and never reach the host.
   static constexpr uint64_t kFirstDriveId = uint64_t{1} << 62;
 
   Result<void> start_command(Instant now, std::string_view text, double target_tick);
+  void renew_drive(Instant now);
   [[nodiscard]] bool is_motion_drive(uint64_t id) const { return motion_ && id == last_drive_id_; }
 
   std::deque<Bytes> events_;
@@ -70,6 +74,9 @@ class BoundParticipant : public Handle {
   uint64_t motion_host_id_ = 0;
   /// Of the last view that `motion_` has seen.
   Tick motion_tick_;
+  std::optional<world::DriveCommand> repeated_drive_;
+  /// The view's step count when that was last sent.
+  uint64_t repeated_step_count_ = 0;
 };
 
 }  // namespace tickarena::binding

@@ -70,6 +70,7 @@ Result<void> BoundSimulation::load_scene(ByteView scene, double delay_ticks, boo
 
 void BoundSimulation::reset_world() {
   end_motion("interrupted");
+  end_repetition();
   for (const auto& [position, command] : std::exchange(commands_, {})) {
     report_refusal(command.id, {ErrorCode::kTickClosed, "the simulation was reset"});
   }

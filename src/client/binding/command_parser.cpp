@@ -181,6 +181,8 @@ world::Command read_drive(FieldReader& reader) {
   reader.read_fixed("left", command.left_speed, make_symmetric_range(physics::kWheelSpeedMax));
   reader.read_fixed("right", command.right_speed, make_symmetric_range(physics::kWheelSpeedMax));
   reader.read_integer("duration_ticks", command.duration_ticks, 1, world::kHoldTicksMax);
+  bool is_repeated = false;
+  reader.read_integer("is_repeated", is_repeated);
   return command;
 }
 
@@ -379,6 +381,12 @@ Result<world::Command> parse_command(std::string_view text) {
   TICKARENA_RETURN_IF_ERROR(reader.get_result());
   TICKARENA_RETURN_IF_ERROR(world::validate_command(command));
   return command;
+}
+
+bool is_repeated_drive(std::string_view text) {
+  bool is_repeated = false;
+  FieldReader(split_words(text)).read_integer("is_repeated", is_repeated);
+  return is_repeated;
 }
 
 std::optional<Result<MotionRequest>> parse_motion(std::string_view text) {

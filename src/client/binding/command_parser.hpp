@@ -12,6 +12,9 @@ namespace tickarena::binding {
 /// 1, and a polygon repeats `vertex_x` and `vertex_y`.
 Result<world::Command> parse_command(std::string_view text);
 
+/// Whether `text`, a valid drive, has the field `is_repeated=1`, which the world never sees.
+bool is_repeated_drive(std::string_view text);
+
 /// Parses "move" with one of `distance`, `degrees` and `heading`, and optionally `speed` in m/s or
 /// degrees per second. Returns nothing for any other command.
 std::optional<Result<MotionRequest>> parse_motion(std::string_view text);

@@ -129,6 +129,7 @@ export class ProgramRun {
     this.sandbox?.terminateWorker();
     this.listenerRemovers.forEach((removeListener) => removeListener());
     this.arena.disableSensors();
+    this.arena.endRepetition();
     this.onEnd();
   }
 
