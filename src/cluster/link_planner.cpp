@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/hash.hpp"
+#include "base/limits.hpp"
 #include "base/random.hpp"
 #include "cluster/map_delta.hpp"
 
@@ -218,13 +219,18 @@ void LinkPlanner::use_partition(PartitionId partition_id) {
 void LinkPlanner::lease_nearest(pb::NodeRole role, double position, size_t count) {
   size_t usable_count = 0;
   size_t leased_count = 0;
+  const bool is_placement_target =
+      role == pb::NODE_ROLE_SIMULATOR && own_.role() == pb::NODE_ROLE_SEQUENCER;
+  std::vector<NodeId> drained_ids;
   neighborhoods_.at(role).visit_nearest(position, [&](NodeId node_id) {
     const pb::NodeEntry& node = *find_map_entry(map_.nodes(), node_id.value);
-    if (is_down(node) || node.is_drain_requested() || is_controller(node_id)) {
+    if (is_down(node) || is_controller(node_id)) {
       return true;
     }
-    const bool is_placement_target =
-        role == pb::NODE_ROLE_SIMULATOR && own_.role() == pb::NODE_ROLE_SEQUENCER;
+    if (node.is_drain_requested()) {
+      drained_ids.push_back(node_id);
+      return true;
+    }
     if (is_placement_target) {
       lease_node_with_load(node_id);
     } else {
@@ -244,6 +250,13 @@ void LinkPlanner::lease_nearest(pb::NodeRole role, double position, size_t count
     return usable_count < count &&
            (role == pb::NODE_ROLE_SEQUENCER || ++leased_count < count + kSubstituteCountMax);
   });
+  // A drained simulator gets a replica of an arena that would otherwise stop.
+  if (is_placement_target && usable_count < limits::kReplicaCount) {
+    drained_ids.resize(std::min(drained_ids.size(), kSubstituteCountMax));
+    for (const NodeId node_id : drained_ids) {
+      lease_node_with_load(node_id);
+    }
+  }
 }
 
 void LinkPlanner::lease_standing_links() {

@@ -11,6 +11,7 @@ Replicas, suspension and admission.
 - [Jitter, or one slow arena, closed admission while cores were free](bug-delay-closes-admission.md)
 - [Three gaps that the calmer control loops left](bug-eviction-gaps.md)
 - [A slow arena stalled for up to half a minute after all nodes restarted (partly fixed)](bug-long-replay-after-restart.md)
+- [Above 64 nodes, arenas stopped beside a drained simulator](bug-drained-simulator-has-no-link.md)
 - [A second fault stops views while no router reaches two simulators](bug-gaps-in-moves-from-unreachable-simulators.md)
 - [Arenas whose admission was taken back stayed awake](bug-held-arenas-are-unlogged.md)
 - [A leader change forgot the exits that suspend a large arena](bug-leader-change-forgets-interruptions.md)

@@ -78,6 +78,21 @@ TEST_F(SparseCluster, NodesKeepOnlyTheLinksOfTheirWork) {
               testing::HasSubstr(R"("is_redundant":true)"));
 }
 
+TEST_F(SparseCluster, DrainedSimulatorGetsTheReplicasOfArenasThatWouldStop) {
+  const Nodes simulators = select_nodes(NodeRole::kSimulator);
+  const std::string path = fmt::format("/v1/nodes/{}/drain", simulators[0]->config.node_id);
+  ASSERT_EQ(send_request("POST", path).status, 200);
+  test_.simulation.run_for(LinkPlanner::kLeaseDuration + 15s);
+  for (dst::SimulatedNode* simulator : std::span(simulators).subspan(2)) {
+    simulator->machine->kill_process();
+  }
+  test_.simulation.run_for(10s);
+  for (const ArenaId arena_id : test_.arena_ids) {
+    EXPECT_TRUE(simulators[0]->node->find_simulator()->find_replica_id(arena_id));
+  }
+  EXPECT_LE(test_.measure_gap_ms(2s), 70);
+}
+
 TEST_F(SparseCluster, LeaderAndReplicasAreReplacedWithoutTheController) {
   stop_controller();
   test_.simulation.run_for(12s);
