@@ -103,11 +103,9 @@ print(gc.mem_alloc())`;
 const libraryTodo =
   "known issue: MicroPython's built-in functions and modules differ from CPython's";
 for (const [expression, expected] of [
-  ['f"{8.2}"', "8.2"],
   ['f"{2.5:.0f}"', "2"],
   ['"é".upper()', "É"],
   ["range(3) == range(3)", "True"],
-  ['bool(__import__("re").match("a{2}", "aa"))', "True"],
 ]) {
   test(`${expression} gives ${expected} or an error`, { todo: libraryTodo }, async () => {
     const { lines, lineNumber } = await runInPageRuntime(`print(${expression})`);

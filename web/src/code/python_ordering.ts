@@ -1,35 +1,14 @@
 // MicroPython's dictionaries forget the order of their keys, and its sort that of equal items. A
-// program would then make its moves in another order. The helpers are in python/_ordering.py.
+// program would then make its moves in another order. python_patches.ts orders the dictionaries, and
+// the helpers are in python/_ordering.py.
 import type { SyntaxNode } from "@lezer/common";
 import { listChildren, type PythonSource } from "./python_syntax";
 
 export const ORDERING_IMPORTS = `from _ordering import reversed, sorted, get_method as _get_method
 from _ordering import make_dict as _make_dict, make_hash_table as _make_hash_table`;
 
-// The part of mp_map_init() in micropython.wasm that stores the flags of each new dictionary.
-// call 70 (padded); local.set 1; end; local.get 0; i32.const 1; i32.store
-const ORIGINAL_CODE = [0x10, 0xc6, 0x80, 0x80, 0x80, 0, 0x21, 1, 0x0b, 0x20, 0, 0x41, 1, 0x36];
-// call 70 (padded); local.set 1; end; local.get 0; i32.const 32; i32.load8_u; i32.store
-const PATCHED_CODE = [0x10, 0xc6, 0, 0x21, 1, 0x0b, 0x20, 0, 0x41, 32, 0x2d, 0, 0, 0x36];
 /** These reach a variable or an attribute without its name. */
 const REFLECTION_PATTERN = /^(__dict__|eval|exec|getattr|globals|locals|vars)$/;
-
-/**
- * Returns a copy of the interpreter that reads those flags from memory, where _ordering.py sets that
- * of an OrderedDict. So keyword arguments and libraries keep the order too; see
- * journal/beginners-api.md.
- */
-export function patchInterpreter(wasmFile: ArrayBuffer): ArrayBuffer {
-  const bytes = new Uint8Array(wasmFile.slice(0));
-  const offset = bytes.findIndex((_byte, start) =>
-    ORIGINAL_CODE.every((byte, index) => bytes[start + index] === byte),
-  );
-  if (offset < 0) {
-    throw new Error("micropython.wasm does not contain the expected code of mp_map_init()");
-  }
-  bytes.set(PATCHED_CODE, offset);
-  return bytes.buffer;
-}
 
 /** Whether `node`, which may hold a dictionary, is only assigned, read by key or counted. */
 function ignoresOrder(source: PythonSource, node: SyntaxNode): boolean {

@@ -2,7 +2,8 @@
 import { loadMicroPython } from "@micropython/micropython-webassembly-pyscript/micropython.mjs";
 import type { Robot } from "tickarena";
 import type { RobotSensors } from "../../../sdk/typescript/dist/robot";
-import { keepOrder, ORDERING_IMPORTS, patchInterpreter } from "./python_ordering";
+import { keepOrder, ORDERING_IMPORTS } from "./python_ordering";
+import { patchInterpreter } from "./python_patches";
 import { PythonSource } from "./python_syntax";
 import { describeWaitError, insertAwaits, WAIT_IMPORTS } from "./python_waits";
 import { convertToPython, ROBOT_ACTIONS, ROBOT_SENSORS } from "./robot_methods";
@@ -18,7 +19,7 @@ const MODULES = import.meta.glob<string>("./python/*.py", {
 });
 const PRELUDE = `__import__("time")
 __import__("functools").partial = __import__("_waits").make_partial
-from tickarena import input, print, robot
+from tickarena import input, robot
 ${WAIT_IMPORTS}
 ${ORDERING_IMPORTS}`;
 

@@ -1,6 +1,5 @@
 """The module `tickarena` of the page's MicroPython. `_page` is in python_runtime.ts."""
 
-import builtins
 import json
 import math
 
@@ -58,15 +57,3 @@ robot = Robot()
 
 def input(prompt: str = "") -> str:
     raise OSError("a program in the page has no keyboard input")
-
-
-def _shorten_float(value: object) -> object:
-    """MicroPython writes some floats with 16 digits, such as 8.2 as 8.199999999999999."""
-    if type(value) is not float or not 1e-4 <= abs(value) < 1e15 or value == int(value):
-        return value
-    text = "%.15g" % value
-    return text if float(text) == value else value
-
-
-def print(*values: object, **options: object) -> None:
-    builtins.print(*map(_shorten_float, values), **options)
