@@ -12,7 +12,7 @@
 
 Ranges of ids bound the size by the number of connected participants, however many have left.
 
-A student who is listed enters with a claim or a drive, if the phase has `can_join`. [An SDK that finds its player waiting claims by itself](bugs/physics/bug-reconnected-student-misses-round.md).
+A student who is listed enters with a claim or a drive, if the phase has `can_join` or [the round has just begun](bugs/physics/bug-round-ends-before-reconnection.md). [An SDK that finds its player waiting claims by itself](bugs/physics/bug-reconnected-student-misses-round.md).
 After a change of leader or the loss of a router, everyone is without a connection for a moment, so the leader then lists nobody for 3.5 s, and for 8 s after its restart or an outage of all routers.
 Waiting for as long as it would also clear nobody [was wrong](bugs/physics/bug-dead-router-disables-absences.md).
 

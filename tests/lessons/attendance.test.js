@@ -46,14 +46,15 @@ test("a round ranks neither a student who has left nor the teacher", async (t) =
   }
 });
 
-test("a student whose connection is down at the start plays once it is back", async (t) => {
+/** Starts a round of `scene` while its only student has no connection, and then restores that. */
+async function startRoundDuringOutage(t, scene) {
   const cluster = await startCluster();
   const arenas = [];
   t.after(() => {
     arenas.forEach((arena) => arena.close());
     return cluster.stop();
   });
-  const links = await cluster.createArena({ kind: "sumo", match: { countdown_s: 3600 } });
+  const links = await cluster.createArena(scene);
   const proxy = await startFaultProxy(t, links.student);
   for (const link of [links.teacher, proxy.link]) {
     arenas.push(await joinArena(link, { storesIdentity: false, timeoutMs: TIMEOUT_MS }));
@@ -69,8 +70,19 @@ test("a student whose connection is down at the start plays once it is back", as
     await teacher.waitForSteps(61);
     return getStatus() === "waiting";
   });
+  assert.notEqual(teacher.getScoreboard().phase, "finished");
   proxy.isRefusing = false;
   await waitUntil(() => getStatus() === "playing");
   assert.equal(teacher.getScoreboard().players[0].participantId, student.participantId);
-  assert.equal(teacher.getScoreboard().phase, "countdown");
+  return teacher.getScoreboard();
+}
+
+test("a student whose connection is down at the start plays once it is back", async (t) => {
+  const scene = { kind: "sumo", match: { countdown_s: 3600 } };
+  assert.equal((await startRoundDuringOutage(t, scene)).phase, "countdown");
+});
+
+test("a round waits for its only student, who is back after the countdown", async (t) => {
+  const scene = { kind: "line_following", match: { countdown_s: 0.25, duration_s: 3600 } };
+  assert.equal((await startRoundDuringOutage(t, scene)).phase, "running");
 });

@@ -45,6 +45,7 @@ The stepper, the world and scenes.
 - [A connection that was down at the start cost a student the round](bug-reconnected-student-misses-round.md)
 - [A plank that rocked on a cylinder gained energy](bug-rocking-plank-gains-energy.md)
 - [A hinged rotor gained energy](bug-rotor-gains-energy.md)
+- [A round ended before its only student had reconnected](bug-round-ends-before-reconnection.md)
 - [A round continued with nobody](bug-round-without-players.md)
 - [A rover pressed a small ball 4 cm into a wall](bug-rover-compresses-ball.md)
 - [A rover returned over a small post](bug-rover-outline.md)

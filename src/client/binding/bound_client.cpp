@@ -53,7 +53,8 @@ void BoundClient::return_to_round(Instant now) {
       match ? match->scoreboard.find_player(commands.get_participant_id()) : nullptr;
   if (player == nullptr || player->status != match::PlayerStatus::kWaiting) {
     handled_rover_id_ = rover_id;
-  } else if (match->definition.get_permissions(match->scoreboard.status.phase).can_join) {
+  } else if (const match::Phase phase = match->scoreboard.status.phase;
+             phase == match::Phase::kRunning || match->definition.get_permissions(phase).can_join) {
     if (const auto id =
             commands.submit_command(now, world::encode_command(world::ClaimRoverCommand{}), {})) {
       claim_id_ = *id;

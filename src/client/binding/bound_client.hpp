@@ -63,7 +63,7 @@ class BoundClient final : public BoundParticipant, private client::ArenaObserver
   }
 
   /// The sequencer makes a student wait who had no connection when the round started. This claims
-  /// their rover again, which admits them, as soon as the phase permits it.
+  /// their rover again, which admits them, as soon as the phase may permit it.
   void return_to_round(Instant now);
   uint64_t take_host_id(client::CommandId id);
   void add_failure(const Error& error);

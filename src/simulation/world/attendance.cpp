@@ -93,8 +93,12 @@ void Attendance::admit_student(ParticipantId student_id) {
   match::Player* player = match_.scoreboard.find_player(student_id);
   if (state_.engine.get_version() < 5 || player == nullptr ||
       player->status != match::PlayerStatus::kWaiting || get_rover_id(*player).value == 0 ||
-      match_.teachers.contains(student_id) ||
-      !state_.scene->match->get_permissions(match_.scoreboard.status.phase).can_join) {
+      match_.teachers.contains(student_id)) {
+    return;
+  }
+  const bool is_newcomer = state_.rover_starts.contains(get_rover_id(*player));
+  if (is_newcomer ? !state_.scene->match->get_permissions(match_.scoreboard.status.phase).can_join
+                  : !MatchController(state_, events_).admits_absent_students()) {
     return;
   }
   exclude_teachers();

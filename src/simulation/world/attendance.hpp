@@ -18,7 +18,7 @@ class Attendance {
   void record_teacher(ParticipantId teacher_id);
   /// Precedes the entry of a student, who may take a teacher's start and position in a team.
   void exclude_teachers();
-  /// Lets a student who waits play, if the phase admits players.
+  /// Lets a student who waits play, if the round admits them.
   void admit_student(ParticipantId student_id);
 
  private:

@@ -324,11 +324,22 @@ bool MatchController::has_too_few_players() const {
                              definition_.remaining_player_count);
 }
 
+bool MatchController::admits_absent_students() const {
+  constexpr uint32_t kReturnStepCount = 5 * kTicksPerSecond;
+  const Phase phase = scoreboard_.status.phase;
+  return definition_.get_permissions(phase).can_join ||
+         (phase == Phase::kRunning && get_clock() < kReturnStepCount);
+}
+
 bool MatchController::has_only_inactive_players() const {
   // Inherited players have the highest ids.
   const std::vector<Player>& players = scoreboard_.players;
+  const auto is_waiting = [](const Player& player) {
+    return player.status == PlayerStatus::kWaiting;
+  };
   return !players.empty() && !players.front().is_inherited() &&
-         std::ranges::none_of(players, &Player::is_playing);
+         std::ranges::none_of(players, &Player::is_playing) &&
+         !(admits_absent_students() && std::ranges::all_of(players, is_waiting));
 }
 
 void MatchController::add_event(match::Event event) {

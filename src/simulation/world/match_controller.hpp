@@ -39,7 +39,11 @@ class MatchController {
   void stop_player(match::Player& player, match::PlayerStatus status);
   /// Returns true if so few players are playing that the round ends.
   [[nodiscard]] bool has_too_few_players() const;
-  /// Returns true if the round has players of this arena, and none of them plays.
+  /// Returns true if a student who was absent at the round's start may enter now. That needs no
+  /// `can_join` in the first seconds of a running round, which a reconnection may take.
+  [[nodiscard]] bool admits_absent_students() const;
+  /// Returns true if the round has players of this arena, and none of them plays. While all of them
+  /// wait and may still enter, it returns false.
   [[nodiscard]] bool has_only_inactive_players() const;
 
   /// Sets the number, and the round and clock unless `event` has a round.

@@ -143,7 +143,9 @@ class MatchModel:
             for index, rule in enumerate(self.match["rules"]):
                 for subject in self.list_subjects(index, rule, sorted(bodies), previous_clocks):
                     self.run_actions(rule, *subject)
-            if self.clock == count_steps(self.match["duration_s"]) or not self.list_playing_ids():
+            statuses = {player.status for player in self.board.players.values()}
+            is_decided = "finished" in statuses and "playing" not in statuses
+            if self.clock == count_steps(self.match["duration_s"]) or is_decided:
                 self.board = self.board._replace(phase="finished")
         # A rover that waits has no path, since it is put at a start when it returns.
         owner_ids = {0, *self.list_playing_ids()}

@@ -17,12 +17,15 @@ constexpr std::string_view kRace = R"({"linear_damping": 2, "bodies": [],
   "match": {"zones": [{"name": "finish", "size": [1, 20], "position": [2, 0]}], "rules": [
     {"when": "enter", "body": "rover", "zone": "finish", "actions": [{"type": "finish"}]}]}})";
 
+constexpr int kReturnStepCount = 5 * kTicksPerSecond;
+
 using AttendanceTest = MatchTest;
 
 TEST_F(AttendanceTest, AbsentStudentWaitsOutsideTheRingAndPlaysALaterRound) {
   start_document(R"({"kind": "sumo"})");
   claim_rovers(4);
   start_round_without({{{2}, {3}}});
+  run_ticks(kReturnStepCount);
   for (const uint32_t id : {2, 3}) {
     EXPECT_EQ(drive_rover(id, 1), kWrongPhase);
     EXPECT_GT(get_rover_distance(id, 0, 0), 9);
@@ -140,12 +143,38 @@ TEST_F(AttendanceTest, StudentWhoCannotJoinLeavesTheRoundToTheTeacher) {
   EXPECT_FALSE(get_player(kReferee).is_playing());
 }
 
-TEST_F(AttendanceTest, RoundEndsIfAllOfItsPlayersAreAbsent) {
+TEST_F(AttendanceTest, RoundWithOnlyAbsentPlayersRunsUntilOneHasReturnedAndFinished) {
   start_document(kRace);
   claim_rovers(2);
   start_round_without({{{1}, {2}}});
+  run_ticks(2 * kReturnStepCount);
+  ASSERT_EQ(drive_rover(1, 3), kOk);
+  run_ticks(120);
+  EXPECT_EQ(get_player(1).status, PlayerStatus::kFinished);
+  EXPECT_EQ(get_phase(), Phase::kFinished);
+}
+
+TEST_F(AttendanceTest, RoundWithOnlyAbsentPlayersEndsOnceNoneCanReturn) {
+  start_document(R"({"kind": "sumo"})");
+  claim_rovers(2);
+  start_round_without({{{1}, {2}}});
+  run_ticks(kReturnStepCount - 1);
+  EXPECT_EQ(get_phase(), Phase::kRunning);
   run_tick();
   EXPECT_EQ(get_phase(), Phase::kFinished);
+}
+
+TEST_F(AttendanceTest, FirstSecondsOfARoundAdmitAnAbsentStudentButNoNewcomer) {
+  start_document(R"({"kind": "sumo"})");
+  claim_rovers(3);
+  start_round_without({{{1}, {1}}});
+  run_ticks(kReturnStepCount - 10);
+  for (const uint32_t id : {1, 4, 4}) {
+    ASSERT_EQ(send_command(id, ClaimRoverCommand{}), kOk);
+  }
+  EXPECT_TRUE(get_player(1).is_playing());
+  EXPECT_NEAR(get_rover_distance(1, 0, 0), 5.5, 0.01);
+  EXPECT_EQ(get_player(4).status, PlayerStatus::kWaiting);
 }
 
 TEST_F(AttendanceTest, HashDependsOnRolesOnlyWithSeveralPlayers) {
