@@ -128,6 +128,28 @@ describe("matches through the SDKs", { concurrency: true }, () => {
     assert.deepEqual((await cluster.runCommand("replay", file)).results.rounds, rounds);
   });
 
+  test("printed results have every counter and plain names, also for a token that ends in CR", async (t) => {
+    const match = { countdown_s: 0, counters: ["score", "laps"] };
+    const links = await cluster.createArena({ kind: "empty", match });
+    const { participantId } = await joinForTest(t, links.student, { name: 'José "Pepe" \\o/' });
+    await cluster.runCommand("match", "start", `${links.id}`);
+    await cluster.api.adjustScore(links.id, { participantId, counter: "laps", amount: 7 });
+    const { baseUrl, token } = parseLink(links.teacher);
+    const parameters = ["match", "results", `${links.id}`, "--url", baseUrl];
+    const { stdout } = await promisify(execFile)(EXECUTABLE, [
+      ...parameters,
+      "--token",
+      `${token}\r`,
+    ]);
+    assert.match(stdout, /\["score","laps"\].*\[0,7\].* José "Pepe" \\o\/\n/s);
+  });
+
+  test("a team's link from the SDK admits a team of the team event", async () => {
+    const { id } = await cluster.api.createArena("Event", { kind: "team_event" });
+    await cluster.api.createLink(id, "student", { team: "Red" });
+    assert.equal((await cluster.api.listLinks(id))[0].participantLimit, 300);
+  });
+
   test("a spectator gets only approved names, and no results", async (t) => {
     const links = await cluster.createArena({ kind: "collect" });
     const { participantId } = await joinForTest(t, links.student, { name: "Ada Lovelace" });

@@ -163,6 +163,13 @@ class DomainTest(DeploymentTest):
         wait_until("a refusal", lambda: "keeping the previous certificates" in self.read_log(301))
         self.assertIn(b"openapi", self.fetch_body(self.connect_to_name(DOMAIN, self.hosts[0])))
 
+    def test_domain_that_names_one_of_the_hosts_is_refused(self):
+        command = [EXECUTABLE, "init", "--output-directory", self.output_directory]
+        command += ["--domain", "A.arena.test:8443", "a.arena.test", "b.arena.test", "c.arena.test"]
+        result = subprocess.run(command, capture_output=True, text=True)
+        self.assertIn("is also the name of a host", result.stderr)
+        self.assertFalse(self.output_directory.exists())
+
     def test_invalid_domain_is_refused(self):
         for domain in ["10.0.0.1", "https://arena.test", "*.arena.test", "arena.test:0x"]:
             command = [EXECUTABLE, "init", "--output-directory", self.output_directory]

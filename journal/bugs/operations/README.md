@@ -48,6 +48,7 @@ Certificates, the proxy, alerts, drains and the command line.
 - [Up to 64 nodes, a restarted node could not rejoin without the controller's hosts](bug-restarted-node-waits-for-controller.md)
 - [Two routers shared a port, and a failed reload succeeded](bug-shared-port-and-silent-reload.md)
 - [A slow import of over 8 MiB timed out behind the proxy](bug-slow-import-behind-proxy.md)
+- [Small faults of a first week](bug-small-faults-of-a-first-week.md)
 - [`status` advised a `declare-lost` that is refused](bug-status-advises-refused-declaration.md)
 - [`status` and `wait` gave a wrong state, and dangerous advice](bug-status-gives-wrong-state-and-advice.md)
 - [Lost data and exhausted descriptors fired no alert](bug-storage-alerts.md)

@@ -1,5 +1,6 @@
 #include "app/cli/connection.hpp"
 
+#include <boost/algorithm/string/trim.hpp>
 #include <cstdlib>
 
 #include "app/local_cluster/cluster_directory.hpp"
@@ -11,18 +12,20 @@ namespace {
 constexpr std::chrono::days kAdminTokenLifetime{366};
 
 Result<ApiEndpoint> select_endpoint(const ConnectionOptions& options) {
+  // A token from a file may have its line ending.
+  const std::string token = boost::algorithm::trim_copy(options.token);
   if (!options.url.empty()) {
-    if (options.token.empty()) {
+    if (token.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "--url={} needs --token or TICKARENA_TOKEN",
                         options.url);
     }
-    return ApiEndpoint{options.url, options.token};
+    return ApiEndpoint{options.url, token};
   }
   const auto config = load_selected_config(options);
   TICKARENA_RETURN_IF_ERROR(config);
   auto endpoint = make_admin_endpoint(*config, kAdminTokenLifetime, options.admin_subject);
   if (endpoint && !options.token.empty()) {
-    endpoint->token = options.token;
+    endpoint->token = token;
   }
   return endpoint;
 }

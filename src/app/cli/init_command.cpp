@@ -117,6 +117,7 @@ Result<std::vector<PlannedNode>> plan_nodes(const InitOptions& options) {
       nodes.push_back({host, make_node_config(options, role, number++, host)});
     }
   }
+  TICKARENA_RETURN_IF_ERROR(check_domain_is_no_host(options.domain, nodes));
   const size_t sequencer_count = get_role_hosts(options, NodeRole::kSequencer).size();
   const uint32_t replication_factor =
       options.replication_factor.value_or(sequencer_count >= 5 ? 5 : 3);

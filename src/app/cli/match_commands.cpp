@@ -30,14 +30,19 @@ void print_results(const Json& results) {
     fmt::print("The first {} rounds are omitted; `tickarena replay` of the whole arena has them.\n",
                results.at("omitted_round_count").dump());
   }
+  const Json& counter_names = results.at("counter_names");
+  const std::string score_column = counter_names.size() > 1 ? "counters" : "score";
+  if (counter_names.size() > 1) {
+    fmt::print("The counters are {}.\n", counter_names.dump());
+  }
   for (const Json& round : results.at("rounds")) {
     fmt::print("\nRound {}: {} after {} s\n", round.at("round").dump(),
                format_value(round.at("phase")), round.at("time_s").dump());
     if (!round.at("teams").empty()) {
-      print_table(round.at("teams"), {"rank", "score", "name"});
+      print_table(round.at("teams"), {"rank", score_column, "name"});
     }
     print_table(round.at("players"),
-                {"rank", "score", "participant_id", "team", "status", "time_s", "name"});
+                {"rank", score_column, "participant_id", "team", "status", "time_s", "name"});
   }
 }
 

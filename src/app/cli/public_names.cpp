@@ -1,5 +1,6 @@
 #include "app/cli/public_names.hpp"
 
+#include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <regex>
 
@@ -47,6 +48,24 @@ Result<void> validate_domain(const std::string& domain) {
         ErrorCode::kInvalidArgument,
         "--domain={:?} must be a DNS name such as arena.example.org, with an optional port",
         domain);
+  }
+  return {};
+}
+
+Result<void> check_domain_is_no_host(const std::string& domain,
+                                     const std::vector<PlannedNode>& nodes) {
+  const auto has_domain_as_host = [name = parse_domain(domain).host](const PlannedNode& node) {
+    return boost::algorithm::to_lower_copy(node.host) == name;
+  };
+  const auto serves_from_other_host = [&](const PlannedNode& node) {
+    return serves_clients(node.config.role) && !has_domain_as_host(node);
+  };
+  if (std::ranges::any_of(nodes, has_domain_as_host) &&
+      std::ranges::any_of(nodes, serves_from_other_host)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--domain={:?} is also the name of a host, which must have only that host's "
+                      "address; choose another name",
+                      domain);
   }
   return {};
 }

@@ -27,6 +27,9 @@ struct PlannedNode {
 
 /// `domain` is an InitOptions::domain, and may be empty.
 Result<void> validate_domain(const std::string& domain);
+/// Fails if `domain` is the name of a host, and its records would also lead to other hosts.
+Result<void> check_domain_is_no_host(const std::string& domain,
+                                     const std::vector<PlannedNode>& nodes);
 /// Gives a gateway or router its name below `domain`, and the shared port of `host`.
 void assign_domain(NodeConfig& config, const std::string& host, const std::string& domain,
                    uint16_t gateway_port);

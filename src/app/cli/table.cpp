@@ -13,8 +13,19 @@ std::string format_value(const Json& value) {
   if (value.is_number_float()) {
     return fmt::format("{:.2f}", value.get<double>());
   }
-  const std::string text = value.dump();
-  return value.is_string() ? text.substr(1, text.size() - 2) : text;
+  std::string text = value.dump();
+  if (!value.is_string()) {
+    return text;
+  }
+  // Control characters stay escaped, because a terminal would act on them.
+  std::string result;
+  for (size_t index = 1; index + 1 < text.size(); ++index) {
+    const bool is_printable_escape =
+        text[index] == '\\' && (text[index + 1] == '"' || text[index + 1] == '\\');
+    index += is_printable_escape ? 1 : 0;
+    result += text[index];
+  }
+  return result;
 }
 
 void print_table(const Json& rows, const std::vector<std::string>& columns) {

@@ -96,7 +96,9 @@ class TreeBuilder final : public nlohmann::json_sax<Json> {
         fmt::format("invalid JSON: {}",
                     text.substr(cause != std::string_view::npos ? cause + 3 : text.find(' ') + 1));
     if (error_.ends_with("invalid literal")) {
-      error_ += "; JSON has no comments, NaN, single quotes or unquoted text";
+      error_ +=
+          "; JSON has no comments, NaN, single quotes or unquoted text, and none of a word "
+          "processor's curly quotes, no-break spaces or minus signs";
     } else if (error_.ends_with("ill-formed UTF-8 byte")) {
       error_ += "; save the document as UTF-8";
     }

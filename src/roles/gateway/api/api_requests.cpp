@@ -29,7 +29,7 @@ constexpr size_t kValueCountMax = scene::kJsonValueCountMax + 8;
 constexpr size_t kNameBytesMax = 256;
 constexpr std::chrono::seconds kDefaultTimeToLive = std::chrono::days(7);
 constexpr std::chrono::seconds kTimeToLiveMax = std::chrono::days(400);
-constexpr uint64_t kDefaultParticipantLimit = 100;
+constexpr uint64_t kDefaultParticipantLimit = 300;
 constexpr uint64_t kParticipantLimitMax = 1'000;
 
 /// Runs before parsing, because the JSON library serializes and copies recursively, and its tree

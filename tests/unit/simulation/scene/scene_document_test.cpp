@@ -84,6 +84,7 @@ TEST(SceneDocument, FilesSavedOnWindowsWork) {
   EXPECT_THAT(get_error(std::string("{\0}\0", 4)), HasSubstr("UTF-16"));
   EXPECT_THAT(get_error("{\"kind\": \"Tr\xE4nke\"}"), HasSubstr("save the document as UTF-8"));
   EXPECT_THAT(get_error("// Lesson 1\n{}"), HasSubstr("JSON has no comments"));
+  EXPECT_THAT(get_error("{“kind”: “maze”}"), HasSubstr("curly quotes"));
 }
 
 TEST(SceneDocument, ErrorsNameLineAndField) {
