@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";
-import { createSimulation, Robot } from "tickarena";
+import { createSimulation, joinArena, Robot } from "tickarena";
 import {
   clickButton,
   clickWorld,
@@ -14,7 +14,7 @@ import {
   waitForStatus,
   waitForText,
 } from "./browser.js";
-import { waitUntil } from "./cluster.js";
+import { TIMEOUT_MS, waitUntil } from "./cluster.js";
 
 const fixture = useClusterAndBrowser();
 
@@ -51,7 +51,7 @@ test("a teacher draws a delivery lesson, previews it, and creates its arena", as
   await dragWorld(page, { x: 0, y: -3 }, { x: -2, y: 0 });
   await clickButton(page, "Zone");
   await dragWorld(page, { x: 2, y: -1 }, { x: 4, y: 1 });
-  await page.getByLabel("Rule").selectOption("Depot: deliver crates and balls");
+  await page.getByLabel("Rule").selectOption("Depot: deliver with the gripper");
   await page.getByLabel("Title").fill("Post <office>");
   await page.getByLabel("Instructions").pressSequentially("sad!");
   await page.keyboard.press("Backspace");
@@ -192,6 +192,23 @@ test("a ring around a race lets the last rover finish, whichever is drawn first"
       await waitUntil(async () => (await readScene(page)).match.rules.length === index + 1);
     }
     assert.equal((await readScene(page)).match.remaining_players ?? 0, 0);
+  }
+});
+
+test("the students beyond a race's one drawn start begin near it", async (t) => {
+  const [page, downloadScene] = await openEditor(t);
+  await clickButton(page, "Start");
+  await dragWorld(page, { x: -8, y: 0 }, { x: -7, y: 0 });
+  await clickButton(page, "Zone");
+  await dragWorld(page, { x: 7, y: -4 }, { x: 8, y: 4 });
+  await page.getByLabel("Rule").selectOption("Finish: the first rover wins");
+  await waitUntil(async () => (await readScene(page)).match.rules.length === 1);
+  const links = await fixture.cluster.createArena(await downloadScene());
+  for (let count = 0; count < 12; count++) {
+    const student = await joinArena(links.student, { timeoutMs: TIMEOUT_MS });
+    const { x } = student.getRover();
+    student.close();
+    assert.ok(x < -3, `x=${x}`);
   }
 });
 

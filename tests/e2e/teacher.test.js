@@ -227,7 +227,7 @@ test("a teacher imports a file and forks it, and a damaged file is refused", asy
   await importFile(buffer.subarray(0, -9));
   await page
     .locator("#import-error")
-    .filter({ hasText: /truncated/ })
+    .filter({ hasText: /is damaged or incomplete/ })
     .waitFor();
   await importFile(buffer);
   await clickButton(findRow(page, "arena-list", "Imported experiment"), "Replay");

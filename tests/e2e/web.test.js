@@ -134,7 +134,7 @@ test("a student spawns, links, pushes and removes by pointer", async (t) => {
   await clickWorld(page, cratePoint);
   await waitUntil(async () => !(await findOwnBody("box")));
   await clickWorld(page, rover);
-  await waitForText(page, "not yours");
+  await waitForText(page, "Only the teacher can remove a rover.");
 
   await clickButton(page, "Push");
   await page.mouse.move(...(await toPagePoint(page, ballPoint)));

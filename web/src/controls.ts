@@ -3,6 +3,10 @@ import { reportError } from "./messages";
 
 type Action = () => void | Promise<void>;
 
+const RELEASE_POLL_INTERVAL_MS = 50;
+/** By the id of a list whose update waits for the end of a click. */
+const updateTimers = new Map<string, ReturnType<typeof setTimeout>>();
+
 /** Disables `button` while `action` runs, and reports its error. */
 export function runAction(button: HTMLButtonElement, action: Action): void {
   button.disabled = true;
@@ -58,10 +62,22 @@ export function createRow(title: string, detail: string, ...buttons: HTMLElement
   );
 }
 
-/** Keeps the rows whose items are unchanged, so that a poll does not swallow a click. */
+/** Keeps the rows whose items are unchanged, and all rows during a click, which would be lost. */
 export function showRows<Item>(listId: string, items: Item[], create: (item: Item) => HTMLElement) {
   const list = getElement(listId);
   list.dataset.state = "current";
+  const updateAfterClick = () => {
+    if (list.querySelector("button:active, label:active")) {
+      updateTimers.set(listId, setTimeout(updateAfterClick, RELEASE_POLL_INTERVAL_MS));
+    } else {
+      updateRows(list, items, create);
+    }
+  };
+  clearTimeout(updateTimers.get(listId));
+  updateAfterClick();
+}
+
+function updateRows<Item>(list: HTMLElement, items: Item[], create: (item: Item) => HTMLElement) {
   const rows = new Map([...list.querySelectorAll("li")].map((row) => [row.dataset.key, row]));
   const keys = items.map((item) => JSON.stringify(item));
   rows.forEach((row, key) => keys.includes(key ?? "") || row.remove());

@@ -9,9 +9,10 @@ import {
   showRows,
 } from "./controls";
 import { CreationKey } from "./creation_key";
-import { createElement, getElement, setText, showHeading, showPage } from "./dom";
+import { createElement, getElement, setText, showHeading, showPage, showToast } from "./dom";
 import { copyShareLink, makeLink, makeRecentReplayLink, type PageLink } from "./links";
 import { describeError, reportError } from "./messages";
+import { repeatRequest } from "./retries";
 
 export const TEMPLATES = [
   { kind: "demo", name: "Playground", summary: "Crates, balls and chains to push around" },
@@ -91,7 +92,10 @@ export async function openDashboardPage(link: PageLink): Promise<void> {
 /** An error about a file stays on the page, because the user needs it while editing that file. */
 async function showErrorIn(elementId: string, action: () => Promise<void>): Promise<void> {
   setText(elementId, "");
-  await action().catch((error: unknown) => setText(elementId, describeError(error)));
+  await action().catch((error: unknown) => {
+    setText(elementId, describeError(error));
+    getElement(elementId).scrollIntoView({ block: "nearest" });
+  });
 }
 
 export async function readSceneFile(file: File): Promise<string> {
@@ -117,6 +121,7 @@ async function createArena(api: Api, creationKey: CreationKey): Promise<void> {
   );
   form.reset();
   await refreshAfterChange(api, `“${name}” was created`);
+  showNewestArena();
 }
 
 async function importExperiment(api: Api, input: HTMLInputElement): Promise<void> {
@@ -134,24 +139,44 @@ async function importExperiment(api: Api, input: HTMLInputElement): Promise<void
     await api.importExperiment(file, { onProgress });
   } catch (error) {
     const { code, message } = error as TickarenaError;
-    throw code === "unsupported_version" || message.includes("not an experiment")
-      ? new Error(
-          `${file.name} is not an experiment file that these servers can read. Choose a file made with Export, not a CSV or a scene.`,
-        )
+    if (code === "unsupported_version" || /not an experiment|body is empty/.test(message)) {
+      throw new Error(
+        `${file.name} is not an experiment file that these servers can read. Choose a file made with Export, not a CSV or a scene.`,
+      );
+    }
+    throw ["malformed", "corrupt_data"].includes(code) && message.startsWith("the file")
+      ? new Error(`${file.name} is damaged or incomplete. Export the experiment again.`)
       : error;
   } finally {
     Object.assign(input, { disabled: false, value: "" });
     setText("import-progress", "");
   }
   await refreshAfterChange(api, `${file.name} was imported`);
+  showNewestArena();
+}
+
+function showNewestArena(): void {
+  const list = getElement("arena-list");
+  (list.firstElementChild ?? list).scrollIntoView({ block: "center" });
+}
+
+/** Returns false if the list is outdated. Its request is then repeated in the background. */
+async function refreshOrRepeat(api: Api): Promise<boolean> {
+  try {
+    await refreshArenaList(api);
+    return true;
+  } catch {
+    markListOutdated("arena-list");
+    repeatRequest(() => refreshArenaList(api)).catch(reportError);
+    return false;
+  }
 }
 
 /** The list's own error would suggest that `change` had failed. */
 async function refreshAfterChange(api: Api, change: string): Promise<void> {
-  await refreshArenaList(api).catch(() => {
-    markListOutdated("arena-list");
-    throw new Error(`${change}, but the list is not up to date. Reload the page.`);
-  });
+  if (!(await refreshOrRepeat(api))) {
+    showToast(`${change}, but the list is not up to date yet.`);
+  }
 }
 
 async function refreshArenaList(api: Api): Promise<void> {
@@ -169,7 +194,7 @@ function createKeepRunningCheckbox(api: Api, { id, keepsRunning }: ArenaSummary)
       reportError(error);
     });
     checkbox.disabled = false;
-    await refreshArenaList(api).catch(() => markListOutdated("arena-list"));
+    await refreshOrRepeat(api);
   };
   const title = "Otherwise the arena stops a minute after everyone has left, until someone returns";
   return createElement("label", { title }, checkbox, "Keep running");

@@ -9,15 +9,13 @@ import {
 import { getElement, setText, showNotice, showPage } from "./dom";
 import { makeLink, type PageLink } from "./links";
 import { describeError } from "./messages";
+import { reloadWhenLinkOpens, WAITING_TEXT } from "./retries";
 import { STATUS_TEXTS } from "./status_bar";
 import { readJsonItem, writeItem } from "./storage";
 
 const JOIN_TIMEOUT_MS = 60_000;
 /** After this time, the page says why it is waiting, or shows the form without the link's check. */
 const RESPONSE_TIMEOUT_MS = 2000;
-/** A closed page checks its link at doubling intervals between these. */
-const REOPEN_DELAY_MIN_MS = 1000;
-const REOPEN_DELAY_MAX_MS = 16_000;
 
 interface Identity {
   name?: string;
@@ -55,11 +53,7 @@ function askForIdentity(previous: Identity | undefined, problem: string): Promis
 async function joinWhenAvailable(link: PageLink, identity: Identity): Promise<Arena> {
   const showReason = (reason = "") => showNotice("Joining the arena…", reason);
   showReason();
-  const timer = setTimeout(
-    showReason,
-    RESPONSE_TIMEOUT_MS,
-    "Waiting for the servers. This page keeps trying.",
-  );
+  const timer = setTimeout(showReason, RESPONSE_TIMEOUT_MS, WAITING_TEXT);
   let claimsRover: boolean | undefined;
   try {
     for (;;) {
@@ -91,21 +85,6 @@ async function joinWhenAvailable(link: PageLink, identity: Identity): Promise<Ar
     }
   } finally {
     clearTimeout(timer);
-  }
-}
-
-/** A restore brings a missing arena back, and a valid link replaces an identity with a deleted key. */
-async function reloadWhenLinkOpens(link: PageLink, arenaId: number): Promise<void> {
-  for (let delayMs = REOPEN_DELAY_MIN_MS; ; delayMs = Math.min(2 * delayMs, REOPEN_DELAY_MAX_MS)) {
-    await new Promise((resolve) => setTimeout(resolve, delayMs * (1 + Math.random())));
-    try {
-      await new Api(link).listExperiments(arenaId);
-      return location.reload();
-    } catch (error) {
-      if (!isRetryable(error) && (error as TickarenaError).code !== "not_found") {
-        return;
-      }
-    }
   }
 }
 
@@ -157,7 +136,9 @@ export async function joinWithStoredIdentity(link: PageLink, arenaId: number): P
       writeItem("sessionStorage", tabKey, text);
       arena.on("close", (error) => {
         if (error && ["not_found", "unauthenticated", "conflict"].includes(error.code)) {
-          void reloadWhenLinkOpens(link, arenaId);
+          // A restore brings a missing arena back, and a valid link replaces an identity with a
+          // deleted key.
+          void reloadWhenLinkOpens(link, ["not_found"]).catch(() => undefined);
         }
       });
       if (isStudent) {

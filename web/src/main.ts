@@ -1,8 +1,17 @@
+import { isRetryable } from "tickarena";
 import { openArenaPage } from "./arena_page";
 import { openDashboardPage } from "./dashboard_page";
 import { getElement, showNotice } from "./dom";
-import { makeLink, readPageLink } from "./links";
+import { makeLink, type PageLink, readPageLink } from "./links";
 import { describeError } from "./messages";
+import { reloadWhenLinkOpens, WAITING_TEXT } from "./retries";
+import { readItem, writeItem } from "./storage";
+
+/** The browsers' and the bundler's messages for a part of the app that was not downloaded. */
+const IMPORT_FAILURE_PATTERN = /dynamically imported module|module script failed|preload CSS/;
+const RELOAD_DELAY_KEY = "reload-delay";
+const RELOAD_DELAY_INCREMENT_MS = 3000;
+const RELOAD_DELAY_MAX_MS = 30_000;
 
 async function openPage(): Promise<void> {
   const link = readPageLink();
@@ -14,6 +23,26 @@ async function openPage(): Promise<void> {
     );
     return;
   }
+  try {
+    await openLink(link);
+    if (readItem("sessionStorage", RELOAD_DELAY_KEY)) {
+      writeItem("sessionStorage", RELOAD_DELAY_KEY, "");
+    }
+  } catch (error) {
+    if (!isRetryable(error) && !IMPORT_FAILURE_PATTERN.test(String(error))) {
+      throw error;
+    }
+    showNotice("Loading…", WAITING_TEXT);
+    // The link may open while what this page needs stays unavailable.
+    const delayMs = Number(readItem("sessionStorage", RELOAD_DELAY_KEY) ?? 0);
+    const nextDelayMs = Math.min(delayMs + RELOAD_DELAY_INCREMENT_MS, RELOAD_DELAY_MAX_MS);
+    writeItem("sessionStorage", RELOAD_DELAY_KEY, String(nextDelayMs));
+    await new Promise((resolve) => setTimeout(resolve, delayMs));
+    await reloadWhenLinkOpens(link);
+  }
+}
+
+async function openLink(link: PageLink): Promise<void> {
   const { arenaId } = link;
   if (arenaId === undefined && !link.isEditor) {
     return openDashboardPage(link);

@@ -85,6 +85,8 @@ export class MatchDisplay {
     setText("match-instructions", instructions);
     getElement("match-overlay").hidden = getElement("match-section").hidden = false;
     this.search.oninput = () => (this.scoreboard = undefined);
+    // Returns the keys to steering.
+    this.search.onkeydown = ({ key }) => void (key === "Enter" && this.search.blur());
   }
 
   /** A change of `names` must come as another map. */

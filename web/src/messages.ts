@@ -16,6 +16,9 @@ const ERROR_TEXTS: Partial<Record<ErrorCode, string>> = {
   timeout: "The servers did not answer or cannot be reached. A change may still have been made.",
   suspended: "This arena was stopped after a fault.",
   unsupported_version: "This page is out of date. Reload it.",
+  protocol_violation: "The connection to the servers had a fault. Reload the page.",
+  corrupt_data: "This data is damaged, so it cannot be read.",
+  io_error: "The servers cannot use their storage now. Try again in a moment.",
 };
 
 const FAILURE_TEXTS: Record<FailureCode, string> = {
@@ -38,30 +41,78 @@ const FAILURE_TEXTS: Record<FailureCode, string> = {
   interrupted: "The move of your rover was interrupted.",
 };
 
-/** The servers' messages about these fields of a request, which a user fills in through a form. */
-const FIELD_TEXTS: [pattern: RegExp, text: string][] = [
+/** By the message of an error, for the causes that its code does not distinguish. */
+const MESSAGE_TEXTS: [pattern: RegExp, text: string][] = [
   [
     /^(the )?name\b/,
     "That name is empty, too long or has an invisible character. Type another one.",
   ],
-  [/^(first|last)_tick=/, "The arena's history does not have that range of ticks."],
+  [
+    /^(first|last)_tick=|^the history of \S+ does not have tick=/,
+    "The arena's history does not have that range of ticks.",
+  ],
+  [/^another program has name=/, "You already have a program with that name."],
+  [
+    /\bno program(_id=| with)|^program_id=\d+ does not/,
+    "This program or version no longer exists.",
+  ],
+  [/^source has \d+/, "The program is too long to be saved."],
+  [/^the programs of participant_id=/, "Your programs have reached their limit. Delete one."],
+  [/^the programs of this arena/, "This arena has no room for more programs."],
+  [/\bhas no experiment(_id)?=/, "This experiment no longer exists."],
+  [/\bhas no link_id=/, "That link no longer exists."],
+  [/\bhas no participant_id=/, "That student is no longer in this arena."],
+  [
+    /^the response of \S+ .*is not/,
+    "Something other than the servers answered, such as a network's sign-in page.",
+  ],
 ];
+
+function formatSentence(text: string): string {
+  return `${text[0].toUpperCase()}${text.slice(1)}.`;
+}
 
 export function describeError(error: unknown): string {
   const { message } = error as Error;
   if (!(error instanceof TickarenaError)) {
     return message;
   }
-  const text = ERROR_TEXTS[error.code] ?? FIELD_TEXTS.find(([field]) => field.test(message))?.[1];
+  if (message.startsWith("the replay differs")) {
+    return formatSentence(message);
+  }
+  const status = /^the world declined .* status=(\w+)$/.exec(message)?.[1];
+  const text =
+    FAILURE_TEXTS[(status ?? error.code) as FailureCode] ??
+    MESSAGE_TEXTS.find(([pattern]) => pattern.test(message))?.[1] ??
+    ERROR_TEXTS[error.code];
   if (text || !["limit_exceeded", "conflict"].includes(error.code)) {
     // A message about a scene file keeps its field names, which the user must find in that file.
     return text ?? message;
   }
-  const sentence = message
-    .replace(/\b(\w+)_id=\d+/g, "this $1")
-    .replace(/\b(owner|subject)=\S+/g, "your account")
-    .replace(/\b(\w+)=/g, (_match, field: string) => `${field.replaceAll("_", " ")} `);
-  return `${sentence[0].toUpperCase()}${sentence.slice(1)}.`;
+  return formatSentence(
+    message
+      .replace(/\b(\w+)_id=\d+/g, "this $1")
+      .replace(/\b(owner|subject)=\S+/g, "your account")
+      .replace(/\b(\w+)=/g, (_match, field: string) => `${field.replaceAll("_", " ")} `),
+  );
+}
+
+/** As describeError(), for a change in the scene editor, where the user sees no file. */
+export function describeSceneError(error: unknown): string {
+  const [, path, problem] = /^line \d+: (\S+): (.+)/.exec((error as Error).message) ?? [];
+  if (path === "match.title") {
+    return "The title is too long, or has an invisible character.";
+  }
+  if (path === "match.instructions") {
+    return "The instructions are too long.";
+  }
+  return problem
+    ? formatSentence(
+        problem
+          .replace(/\b(\w+?)(_m)?=/g, (_match, field: string) => `${field.replaceAll("_", " ")} `)
+          .replace(/\[(\S+), (\S+)\]/, "$1 to $2"),
+      )
+    : describeError(error);
 }
 
 export function reportError(error: unknown): void {
@@ -74,7 +125,7 @@ export function describeOutcome(
   failureTexts: Partial<typeof FAILURE_TEXTS> = {},
 ): string | undefined {
   if (outcome.status === "refused") {
-    return ERROR_TEXTS[outcome.code] ?? outcome.message;
+    return describeError(new TickarenaError(outcome.code, outcome.message));
   }
   if (outcome.status === "failed") {
     return failureTexts[outcome.code] ?? FAILURE_TEXTS[outcome.code];
@@ -84,7 +135,7 @@ export function describeOutcome(
     : undefined;
 }
 
-/** Tells the user if the command had no effect. */
+/** Tells the user if the command had no effect, unless its text in `failureTexts` is empty. */
 export function reportOutcome(
   command: Promise<CommandOutcome>,
   failureTexts?: Partial<typeof FAILURE_TEXTS>,

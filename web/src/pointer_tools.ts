@@ -155,6 +155,9 @@ export class PointerTools implements GestureHandler {
 
   private startPush(bodyId: number): void {
     this.clearSelection();
+    if (this.arena.getProperties()?.isPaused) {
+      showToast("The world is paused, so nothing moves.");
+    }
     this.selection = { bodyId, anchor: { x: 0, y: 0 } };
     this.pushTimer = setInterval(() => {
       if (!this.arena.getBody(bodyId)) {
@@ -212,7 +215,10 @@ export class PointerTools implements GestureHandler {
       });
     } else if (body) {
       reportOutcome(this.arena.removeBody(body.id), {
-        not_permitted: "That object is not yours to remove.",
+        not_permitted:
+          body.kind === "rover"
+            ? "Only the teacher can remove a rover."
+            : "That object is not yours to remove.",
       });
     }
   }

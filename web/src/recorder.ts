@@ -47,6 +47,8 @@ export class Recorder {
       return showToast("The arena cannot be reached, so the recording did not start.");
     }
     this.setMarks({ firstTick: tick + 1 });
+    // The name's field would keep the steering keys. The button is enabled again by then.
+    setTimeout(() => getElement("save-experiment").focus());
   }
 
   private async saveRecording(firstTick: number): Promise<void> {

@@ -42,23 +42,35 @@ const TEACHER_PAUSE_TEXT: StatusText = {
   banner: "Paused by the teacher",
 };
 
+const NO_ROVER_TEXT: StatusText = {
+  ...STATUS_TEXTS.live,
+  banner: "You have no rover: it was removed, or there was no room. Steer to get a new one.",
+};
+/** After a restore, a rover is unknown until the session has opened again. */
+const NO_ROVER_TICK_COUNT_MIN = 60;
+
 /** Slow enough to read, and to compare between two screens. */
 const FIGURE_INTERVAL_TICKS = 30;
 
 /** Keeps the tick, the state hash and the status in the page's header current. */
 export function startStatusBar(arena: Arena, liveLabel = "Live"): void {
   let closeText: string | undefined;
+  let noRoverTickCount = 0;
+  const getStatusText = () => {
+    if (arena.status !== "live") {
+      return STATUS_TEXTS[arena.status];
+    }
+    if (arena.getProperties()?.isPaused) {
+      return TEACHER_PAUSE_TEXT;
+    }
+    return noRoverTickCount < NO_ROVER_TICK_COUNT_MIN ? STATUS_TEXTS.live : NO_ROVER_TEXT;
+  };
   const showFigures = () => {
     setText("tick", String(arena.tickInfo.tick));
     setText("hash", arena.tickInfo.stateHash);
   };
   const update = () => {
-    const isTeacherPause = arena.status === "live" && arena.getProperties()?.isPaused;
-    const {
-      label,
-      level,
-      banner = closeText,
-    } = isTeacherPause ? TEACHER_PAUSE_TEXT : STATUS_TEXTS[arena.status];
+    const { label, level, banner = closeText } = getStatusText();
     setText("status", label === STATUS_TEXTS.live.label ? liveLabel : label);
     getElement("status").dataset.level = level;
     setText("banner", banner ?? "");
@@ -69,7 +81,10 @@ export function startStatusBar(arena: Arena, liveLabel = "Live"): void {
     }
   };
   arena.on("status", update);
-  arena.on("tick", update);
+  arena.on("tick", () => {
+    noRoverTickCount = arena.role !== "student" || arena.getRover() ? 0 : noRoverTickCount + 1;
+    update();
+  });
   arena.on("close", (error) => {
     closeText = error && describeError(error);
     update();

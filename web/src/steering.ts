@@ -82,14 +82,17 @@ function sendSteeringCommand(arena: Arena, input: Vector, isFirst: boolean): voi
   const [x, y] = [input.x, input.y].map((value) => Math.max(-1, Math.min(1, value)));
   const gravity = arena.getProperties()?.gravity;
   const hasGravity = Boolean(gravity?.x) || Boolean(gravity?.y);
+  // A key that is still held after a finish or the end of a round is no mistake.
+  const failureTexts = isFirst ? {} : { wrong_phase: "" };
   if (hasGravity && canBuild(arena)) {
     const force = { x: x * THRUST_N, y: y * THRUST_N };
-    reportOutcome(arena.applyForce({ ...force, durationTicks: HOLD_TICKS }));
+    reportOutcome(arena.applyForce({ ...force, durationTicks: HOLD_TICKS }), failureTexts);
   } else {
     const control = hasGravity ? convertToDriveInput({ x, y }, rover.angle) : { x, y };
     const [speed, turn] = [control.y * SPEED_M_PER_S, control.x * TURN_SPEED_M_PER_S];
     reportOutcome(
       arena.drive({ left: speed + turn, right: speed - turn, durationTicks: HOLD_TICKS }),
+      failureTexts,
     );
   }
 }

@@ -22,6 +22,7 @@ The web app and its code panel.
 - [The SDKs changed some names in CSV](bug-csv-names-differ.md)
 - [The web app copied a link that no longer worked](bug-dashboard-copies-dead-link.md)
 - [Students with one name read and overwrote each other's programs](bug-drafts-shared-by-name.md)
+- [A drawn race started students next to its finish](bug-drawn-race-starts-anywhere.md)
 - [The page stated what it did not know](bug-false-statements.md)
 - [A finished round's CSV said `playing`](bug-finished-round-says-playing.md)
 - [A fork's plot followed the wrong body through a reset](bug-fork-plot-follows-wrong-body.md)
@@ -30,13 +31,16 @@ The web app and its code panel.
 - [A replay from before the retained history got 400](bug-lead-replay-before-first-tick.md)
 - [A login page confirmed a revocation](bug-login-page-confirms-request.md)
 - [A lesson overwrote the previous lesson's program](bug-one-draft-per-name.md)
+- [A page that was loaded during an outage stayed closed](bug-page-does-not-retry.md)
 - [Practice did not repeat itself](bug-practice-does-not-repeat.md)
 - [Some valid programs differ in the page from the SDKs (open)](bug-programs-differ-from-sdks.md)
 - [The Push tool made light bodies oscillate](bug-push-oscillates.md)
 - [Python in the page skipped actions and printed "Finished."](bug-python-skips-waits.md)
+- [Messages were raw, false or missing](bug-raw-or-missing-messages.md)
 - [The Results dialog credited the wrong team, counted a correction twice, and went stale](bug-results-dialog-miscounts.md)
 - [A ring around a race ended the round before the last racer could finish](bug-ring-ends-race-early.md)
 - [The page said "saved" for text that the servers lacked, and lost edits](bug-saved-without-newest-version.md)
 - [Every position, size and color field of the scene editor failed](bug-scene-editor-fields-fail.md)
 - [A teacher's second browser created another student link](bug-second-browser-creates-link.md)
 - [On a slow connection, the editor opened JavaScript instead of the student's program](bug-slow-list-opens-wrong-language.md)
+- [Small windows hid results, and lists lost clicks](bug-small-windows-and-lost-clicks.md)

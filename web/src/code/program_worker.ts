@@ -49,6 +49,8 @@ let program: Program;
 let robotCallError = new Error();
 let lastCallId = 0;
 let hasReturned = false;
+/** The program has sent a command while its participant played a running round. */
+let hasPlayed = false;
 /** Defined while an outdated view is being replaced. The results must follow the new one. */
 let deferredResults: CallResult[] | undefined;
 
@@ -74,8 +76,19 @@ function warnOnce(cause: string, text: string, lineNumber?: number): void {
   }
 }
 
+function isPlaying(): boolean {
+  const view = arena as unknown as RobotArena;
+  return view.getScoreboard() !== undefined && new RobotSensors(view).isPlaying();
+}
+
 /** Programs rarely await a command, so one without effect is reported, once for each line. */
 function warnAboutOutcome(method: string, outcome?: CommandOutcome, lineNumber?: number): void {
+  const isStopped =
+    outcome?.status === "failed" && /^(wrong_phase|interrupted)$/.test(outcome.code);
+  if (isStopped && hasPlayed && !isPlaying()) {
+    // The commands that follow a finish or the end of the round are no mistake.
+    return;
+  }
   if (outcome?.status === "refused" || outcome?.status === "failed") {
     const cause =
       outcome.status === "refused" ? outcome.message : outcome.code.replaceAll("_", " ");
@@ -95,6 +108,7 @@ function callPage(
   }
   const [callId, callError] = [++lastCallId, isRobot ? robotCallError : new Error()];
   const lineNumber = findLineNumber(callError);
+  hasPlayed ||= isPlaying();
   sendMessage({ type: "call", callId, method, parameters });
   return new Promise((resolve, reject) =>
     pendingCalls.set(callId, ({ value, error, code }) => {

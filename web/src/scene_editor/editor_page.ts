@@ -6,7 +6,7 @@ import { readSceneFile, TEMPLATES } from "../dashboard_page";
 import { addShortcutListener, createElement, getElement, showHeading, showPage } from "../dom";
 import { makeLink, type PageLink } from "../links";
 import { MatchDisplay } from "../match_display";
-import { describeError } from "../messages";
+import { describeError, describeSceneError } from "../messages";
 import { SimulationClock } from "../practice";
 import { Renderer } from "../render/renderer";
 import { showSidePanel } from "../side_panel";
@@ -89,10 +89,11 @@ class SceneEditor implements GestureHandler {
   }
 
   /** The message stays until the next action, because the user may need it to correct a file. */
-  async showErrorOf(action: () => Promise<void>): Promise<void> {
+  async showErrorOf(action: () => Promise<void>, describe = describeError): Promise<void> {
     this.errorText.textContent = "";
     await action().catch((error: unknown) => {
-      this.errorText.textContent = describeError(error).replace(/^line 1: /, "");
+      this.errorText.textContent = describe(error).replace(/^line 1: /, "");
+      this.errorText.scrollIntoView({ block: "nearest" });
       this.showFields();
     });
   }
@@ -172,7 +173,7 @@ class SceneEditor implements GestureHandler {
   }
 
   private readonly changeScene = (edit: (scene: scenes.SceneDocument) => void) =>
-    void this.showErrorOf(() => this.history.changeDocument(edit));
+    void this.showErrorOf(() => this.history.changeDocument(edit), describeSceneError);
 
   private selectTool(tool: (typeof TOOLS)[number]): void {
     this.tool = tool;

@@ -19,7 +19,7 @@ export const ZONE_PRESETS: Record<string, Rule | undefined> = {
     event: "Finish",
     actions: [ADD, { type: "finish" }],
   },
-  "Depot: deliver crates and balls": {
+  "Depot: deliver with the gripper": {
     when: "enter",
     body: CRATE_TAG,
     event: "Delivery",
