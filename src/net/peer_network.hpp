@@ -95,7 +95,7 @@ class PeerNetwork {
   [[nodiscard]] bool is_idle() const;
 
   /// Names the nodes through which links may pass, the local one included if it is one of them.
-  /// This node opens tunnels only through `probed_ids`, unless that is empty.
+  /// This node tries `probed_ids` first, and then the others to which it has a link.
   void set_relays(std::vector<NodeId> relay_ids, std::vector<NodeId> probed_ids = {});
 
   /// Delivers messages of `channel` to `handler`. Each distinct handler also receives every link

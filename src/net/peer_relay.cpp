@@ -24,6 +24,8 @@ constexpr size_t kNoLinkChecksPerProbe = 5;
 /// So is a silent peer, after this many rounds.
 constexpr size_t kFastRoundCount = 4;
 constexpr size_t kRelaysPerProbeRound = 2;
+/// The rounds in which only the preferred relays are probed.
+constexpr size_t kPreferredRoundCount = 2;
 /// The back-off starts at the minimum and doubles with each tunnel, until none has opened for
 /// kBackoffDuration. With the maximum, a tunnel opens about 0.2 s after the silent link stops being
 /// responsive. A router holds its frames in between.
@@ -60,6 +62,7 @@ void PeerRelay::check_peers(const std::map<NodeId, Symptom>& symptoms, Instant n
     if (!suspect.answering_relay_id) {
       if (suspect.check_count % checks_per_probe == 0) {
         send_probes(peer_id, ++suspect.round_count);
+        probe_other_relays(peer_id, suspect);
       }
     } else if (suspect.check_count >=
                (has_link ? kSilentLinkGraceCheckCount + backoff_count : kNoLinkGraceCheckCount) +
@@ -79,6 +82,25 @@ void PeerRelay::send_probes(NodeId peer_id, size_t round) {
     if (const NodeId relay_id = probed_ids_[(offset + index) % probed_ids_.size()];
         relay_id != peer_id) {
       send_packet({relay_id, peer_id}, {PacketType::kProbe, {check_count_}});
+    }
+  }
+}
+
+void PeerRelay::probe_other_relays(NodeId peer_id, Suspect& suspect) {
+  const auto is_preferred = [this](NodeId node_id) {
+    return std::ranges::count(probed_ids_, node_id) != 0;
+  };
+  // All nodes dial a preferred relay that is down, and need no link to it for their work.
+  if (suspect.round_count <= kPreferredRoundCount || is_preferred(peer_id)) {
+    return;
+  }
+  size_t probe_count = 0;
+  for (size_t count = 0; count < relay_ids_.size() && probe_count < kRelaysPerProbeRound; ++count) {
+    if (const NodeId relay_id = relay_ids_[suspect.next_relay_index++ % relay_ids_.size()];
+        relay_id != peer_id && !is_preferred(relay_id) &&
+        send_packet(relay_id, /*is_forwarded=*/false, peer_id,
+                    {PacketType::kProbe, {check_count_}})) {
+      ++probe_count;
     }
   }
 }

@@ -87,6 +87,8 @@ class PeerRelay {
     /// Since the first symptom or, once there is one, since the first probe reply.
     size_t check_count = 0;
     size_t round_count = 0;
+    /// Into `relay_ids_`, for probe_other_relays().
+    size_t next_relay_index = 0;
     std::optional<NodeId> answering_relay_id;
     size_t round_trip_check_count = 0;
   };
@@ -102,6 +104,8 @@ class PeerRelay {
   [[nodiscard]] bool is_relay(NodeId node_id) const;
   [[nodiscard]] bool allows_tunnel(NodeId peer_id) const;
   void send_probes(NodeId peer_id, size_t round);
+  /// Probes through the next linked relays that `probed_ids_` lacks.
+  void probe_other_relays(NodeId peer_id, Suspect& suspect);
   void open_tunnel(Route route);
   void accept_tunnel(Route route, StreamId tunnel_id);
   void end_tunnel(StreamId tunnel_id);

@@ -64,3 +64,4 @@ Consensus, recovery, upgrades, blobs and disks.
 - [A member that crashed before its first write counted as wiped](bug-unsynced-disk-id-counts-as-wiped.md)
 - [An upgrade from 0.1.0 took the cluster's own disks for foreign ones](bug-upgrade-without-known-commit.md)
 - [A sequencer with a wrong clock could not use the object store](bug-wrong-clock-blocks-store.md)
+- [A disk that filled during the first WAL segment needed 16 MiB to resume](bug-young-wal-needs-two-segments.md)

@@ -21,4 +21,5 @@ Fan-out, viewers and relays.
 - [Routers subscribed to each other and kept an empty arena awake](bug-router-cycle-keeps-arena-awake.md)
 - [Refusals prolonged a surge to 18 s](bug-refusals-prolong-surge.md)
 - [A growing descriptor table stalled all loops of a router](bug-descriptor-table-stall.md)
+- [Above 64 nodes, a tunnel needed a host of the controller](bug-tunnel-needs-controller-host.md)
 - [The stage `written_to_student` counted ticks that the other path had delivered](bug-written-age-of-skipped-ticks.md)

@@ -137,6 +137,8 @@ Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions opti
     wal->recycled_sequence_ = wal->live_segments_.back().recycled_sequence;
   }
 
+  wal->attained_reserve_bytes_ = wal->get_reserve_bytes();
+
   std::optional<Bytes> last_batch;
   while (auto batch = assembler.take_batch()) {
     visitor(batch->first, batch->second);
@@ -298,6 +300,9 @@ bool Wal::is_batch_waiting() const {
 }
 
 void Wal::prepare_segment_if_needed() {
+  if (get_free_bytes() >= get_reserve_bytes()) {
+    attained_reserve_bytes_ = std::max(attained_reserve_bytes_, get_reserve_bytes());
+  }
   if (preparation_retry_time_ != kNever || urgent_preparation_.is_running) {
     return;
   }

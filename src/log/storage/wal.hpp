@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -65,7 +66,8 @@ class Wal {
   [[nodiscard]] uint64_t find_release_sequence(size_t bytes) const;
   /// Returns true if less than the reserve is free and no further segment can be created.
   [[nodiscard]] bool is_using_reserve() const {
-    return has_failed_preparation_ && get_free_bytes() < get_reserve_bytes();
+    return has_failed_preparation_ &&
+           get_free_bytes() < std::min(get_reserve_bytes(), attained_reserve_bytes_);
   }
   /// Returns the time that the last batch took, without any wait for a free segment.
   [[nodiscard]] Duration get_last_write_duration() const { return last_write_duration_; }
@@ -128,6 +130,9 @@ class Wal {
   std::deque<Segment> live_segments_;
   std::deque<Segment> free_segments_;
   size_t total_bytes_ = 0;
+  /// The largest reserve that was free, or that open() found due. A larger one counts only once it
+  /// is free, so that one further segment always ends the use of the reserve.
+  size_t attained_reserve_bytes_ = 0;
   uint64_t next_segment_number_ = 1;
   uint64_t next_sequence_ = 1;
   uint64_t recycled_sequence_ = 0;

@@ -111,6 +111,18 @@ TEST_F(SparseCluster, LeaderAndReplicasAreReplacedWithoutTheController) {
   }
 }
 
+TEST_F(SparseCluster, CutLinkMovesIntoATunnelWithoutTheControllersHosts) {
+  stop_controller();
+  test_.simulation.run_for(12s);
+  const Nodes leader{test_.cluster.find_leader(get_partition_id(test_.arena_ids[0]))};
+  const Nodes router{select_nodes(NodeRole::kRouter).front()};
+  test_.set_blocked(leader, router);
+  test_.set_blocked(router, leader);
+  EXPECT_LE(test_.measure_gap_ms(10s), 1500);
+  EXPECT_GT(event_counts_["peer.link_relayed"], 0);
+  EXPECT_LE(test_.measure_gap_ms(10s), 70);
+}
+
 TEST_F(SparseCluster, RevocationIsAnsweredAfterEveryNodeHasIt) {
   const Instant start_time = test_.simulation.get_time();
   test_.simulation.get_network().set_delay("sequencer-1", "router-34", 150ms);

@@ -167,6 +167,25 @@ TEST(Wal, LogsTheCauseOnceWhileItUsesItsReserve) {
   EXPECT_THAT(log.str(), Contains('\n').Times(1));
 }
 
+TEST(Wal, OneFurtherSegmentEndsTheUseOfTheReserveDuringTheSecondSegment) {
+  WalMachine machine;
+  ASSERT_TRUE(machine.append("first"));
+  ASSERT_TRUE(machine.append("second"));
+  machine.get_simulation().run_for(5s);
+  machine.get_disk().set_full(true);
+  while (!machine.get_wal().is_using_reserve() && machine.append("next")) {
+    machine.get_simulation().run_for(5s);
+  }
+  const size_t full_bytes = machine.get_disk().get_total_bytes();
+  machine.get_disk().set_full(false);
+  ASSERT_TRUE(machine.get_simulation().run_until(
+      [&] { return !machine.get_wal().is_using_reserve(); }, 5s));
+  machine.get_disk().set_full(true);
+  machine.get_simulation().run_for(5s);
+  ASSERT_EQ(machine.get_disk().get_total_bytes(), full_bytes + kSegmentBytes);
+  EXPECT_FALSE(machine.get_wal().is_using_reserve());
+}
+
 TEST(Wal, DoesNotWaitForABacklogOfOtherDiskTasks) {
   WalMachine machine;
   for (int count = 0; count < 10'000; ++count) {
