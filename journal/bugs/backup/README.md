@@ -42,5 +42,6 @@ Backup, restore and merge.
 - [A second restore from another cluster's backup kept its sequential ids](bug-second-restore-keeps-foreign-id.md)
 - [A merge that skipped every arena reset all views](bug-skipped-merge-resets-views.md)
 - [A terminated backup of 256 or more arenas kept none of its batch](bug-terminated-backup-keeps-nothing.md)
+- [A restore of large arenas filled the disks with unfinished copies](bug-unfinished-arenas-fill-disks.md)
 - [An unfinished restore kept an arena from its id (open)](bug-unfinished-restore-holds-id.md)
 - [The documented return to an earlier release failed after a scheduled backup](bug-upgrade-converts-its-own-backup.md)

@@ -23,6 +23,7 @@ Consensus, recovery, upgrades, blobs and disks.
 - [A spare with a full disk was chosen for good](bug-7-degraded-spare.md)
 - [One unreadable log file prevented the start](bug-7-unreadable-log-file.md)
 - [Abandoned session openings accumulated while the object store was down](bug-abandoned-openings-accumulate.md)
+- [On full disks, an archived arena was reported as `no_quorum`](bug-archived-arena-on-full-disks.md)
 - [A backfill that a full disk stopped did not name the cause](bug-backfill-hides-full-disk.md)
 - [A backfill over a slow link never finished](bug-backfill-on-slow-link.md)
 - [Commands got no outcome while full disks held the ticks](bug-commands-wait-on-full-disks.md)

@@ -59,6 +59,7 @@ class DiskObserver final : private ClusterObserver {
  private:
   void add_load(pb::NodeReport& report) override {
     report.mutable_load()->set_disk_used_percent(monitor_.get_disk_used_percent());
+    report.mutable_load()->set_disk_available_bytes(monitor_.get_disk_available_bytes());
   }
 
   const ProcessMonitor& monitor_;

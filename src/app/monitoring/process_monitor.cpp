@@ -98,6 +98,11 @@ uint32_t ProcessMonitor::get_disk_used_percent() const {
          std::max<uint64_t>(capacity_bytes, 1);
 }
 
+uint64_t ProcessMonitor::get_disk_available_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return std::max<uint64_t>(sample_.disk_available_bytes, sample_.disk_capacity_bytes != 0 ? 1 : 0);
+}
+
 void ProcessMonitor::report_limits() const {
   const ProcessUsage usage = measure_process_usage();
   uint64_t listen_backlog = kListenBacklogRecommended;

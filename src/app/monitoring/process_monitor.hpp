@@ -24,6 +24,8 @@ class ProcessMonitor {
   void write_metrics(MetricWriter& writer) const;
   /// Of the data directory's file system; 0 without one.
   [[nodiscard]] uint32_t get_disk_used_percent() const;
+  /// 0 only without a data directory.
+  [[nodiscard]] uint64_t get_disk_available_bytes() const;
 
  private:
   struct Sample {

@@ -47,6 +47,10 @@ Result<void> add_partition_arenas(ApiClient& client, PartitionId partition_id,
     }
     listing.arenas.insert(listing.arenas.end(), list.arenas().begin(), list.arenas().end());
     listing.served_generation = std::max(listing.served_generation, list.served_generation());
+    if (list.disk_available_bytes() != 0) {
+      listing.disk_available_bytes =
+          std::min(listing.disk_available_bytes, list.disk_available_bytes());
+    }
   } while (list.has_more());
   return {};
 }

@@ -36,6 +36,8 @@ struct ClusterListing {
   std::vector<pb::ArenaDescription> arenas;
   /// The highest ArenaList.served_generation.
   uint64_t served_generation = 0;
+  /// The lowest that a leader has stated.
+  uint64_t disk_available_bytes = UINT64_MAX;
 };
 
 /// Waits for the first partition of a new cluster. Fails with kConflict if the history of a

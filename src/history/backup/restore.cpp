@@ -32,6 +32,12 @@ constexpr uint64_t kReservedSerialNumberCount = 10'000;
 /// Keeps a request within the limit of 15 MiB, even with the longest subjects and names.
 constexpr int kParticipantsPerRequest = 8192;
 
+/// Below the 24 MiB that a gateway admits of one subject, and above its largest request.
+constexpr size_t kRequestWindowBytes = size_t{16} << 20;
+/// Only a finished arena can move to the object store, so the unfinished ones may take only the
+/// free disk space divided by this. The log needs several times as much.
+constexpr size_t kUnfinishedSpaceDivisor = 8;
+
 /// A partition restores this many arenas at a time, whose entries share the syncs of its log.
 constexpr size_t kQueueCountPerPartition = 4;
 
@@ -204,7 +210,8 @@ struct Restore {
   bool keeps_sequential_ids = true;
   bool has_selection = false;
   size_t entry_count = 0;
-  UploadWindow upload_window;
+  UploadWindow upload_window{kRequestWindowBytes};
+  UploadWindow unfinished_window;
   std::mutex mutex;
   RestoreSummary summary;
   size_t failed_arena_count = 0;
@@ -298,18 +305,20 @@ struct Restore {
     }
   }
 
-  /// Checks the blobs that follow `next_name`. An unfinished copy that has stored blobs can keep
-  /// another backup from the arena's id, so a damaged file must fail before the first upload.
-  Result<void> check_later_blobs(const std::string& entry, const pb::ArenaRecord& arena,
-                                 const std::string& next_name) const {
+  /// Returns the total size of the blobs from `next_name` on. An unfinished copy that has stored
+  /// blobs can keep another backup from the arena's id, so a damaged file must fail before the
+  /// first upload.
+  Result<size_t> check_remaining_blobs(const std::string& entry, const pb::ArenaRecord& arena,
+                                       const std::string& next_name) const {
     const std::vector<std::string> names = list_arena_blobs(arena);
     const auto next = std::ranges::find(names, next_name);
-    for (auto name = next == names.end() ? names.begin() : next + 1; name != names.end(); ++name) {
-      if (!is_recomputable_blob(*name)) {
-        TICKARENA_RETURN_IF_ERROR(directory.read_blob(entry, *name, arena.blob_digests()));
-      }
+    size_t size_bytes = 0;
+    for (auto name = next == names.end() ? names.begin() : next; name != names.end(); ++name) {
+      const Result<Bytes> frame = directory.read_blob(entry, *name, arena.blob_digests());
+      TICKARENA_RETURN_IF_ERROR(frame);
+      size_bytes += frame->size();
     }
-    return {};
+    return size_bytes;
   }
 
   Result<pb::ArenaDescription> upload_arena(ApiClient& client, const std::string& entry,
@@ -329,11 +338,13 @@ struct Restore {
     const auto needs_blob = [&] {
       return restored && restored->idempotency_key() == key && !restored->next_blob_name().empty();
     };
-    if (needs_blob()) {
-      arena.set_arena_id(old_id.value);
-      TICKARENA_RETURN_IF_ERROR(
-          check_later_blobs(entry, arena, rename_blob(restored->next_blob_name(), old_id)));
-    }
+    arena.set_arena_id(old_id.value);
+    const Result<size_t> remaining_bytes =
+        needs_blob()
+            ? check_remaining_blobs(entry, arena, rename_blob(restored->next_blob_name(), old_id))
+            : 0;
+    TICKARENA_RETURN_IF_ERROR(remaining_bytes);
+    const UploadWindow::Lease lease(unfinished_window, *remaining_bytes);
     while (needs_blob()) {
       const std::string name = rename_blob(restored->next_blob_name(), old_id);
       const Result<Bytes> frame = participant_frames.contains(name)
@@ -475,12 +486,14 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   TICKARENA_RETURN_IF_ERROR(listing);
   const RestoreTarget target(listing->arenas, *directory, *entries);
 
-  Restore restore{.directory = *directory,
-                  .target = target,
-                  .on_progress = on_progress,
-                  .keeps_sequential_ids = options.origin != BackupOrigin::kOtherCluster,
-                  .has_selection = !options.arena_ids.empty(),
-                  .summary = {.is_backup_complete = directory->is_complete()}};
+  Restore restore{
+      .directory = *directory,
+      .target = target,
+      .on_progress = on_progress,
+      .keeps_sequential_ids = options.origin != BackupOrigin::kOtherCluster,
+      .has_selection = !options.arena_ids.empty(),
+      .unfinished_window = UploadWindow(listing->disk_available_bytes / kUnfinishedSpaceDivisor),
+      .summary = {.is_backup_complete = directory->is_complete()}};
   TICKARENA_RETURN_IF_ERROR(restore.read_manifest());
   if (!options.arena_ids.empty()) {
     restore.manifest.revisions.clear();

@@ -7,22 +7,23 @@
 
 namespace tickarena {
 
-/// Limits the request bodies that the threads of a restore send at a time.
+/// Limits the bytes that the threads of a restore have in progress.
 class UploadWindow {
  public:
-  /// Below the 24 MiB that a gateway admits of one subject, and above its largest request.
-  static constexpr size_t kBytesMax = size_t{16} << 20;
+  explicit UploadWindow(size_t capacity_bytes)
+      : capacity_bytes_(std::max<size_t>(capacity_bytes, 1)) {}
 
   /// Holds a part of the window for its lifetime.
   class Lease {
    public:
-    /// Waits until `size_bytes` are free. No other lease is granted meanwhile.
+    /// Waits until `size_bytes` are free, or the whole window if it is smaller. No other lease is
+    /// granted meanwhile.
     Lease(UploadWindow& window, size_t size_bytes)
-        : window_(window), size_bytes_(std::min(size_bytes, kBytesMax)) {
+        : window_(window), size_bytes_(std::min(size_bytes, window.capacity_bytes_)) {
       const std::lock_guard queue_lock(window_.queue_mutex_);
       std::unique_lock lock(window_.mutex_);
-      window_.release_.wait(lock,
-                            [this] { return window_.used_bytes_ + size_bytes_ <= kBytesMax; });
+      window_.release_.wait(
+          lock, [this] { return window_.used_bytes_ + size_bytes_ <= window_.capacity_bytes_; });
       window_.used_bytes_ += size_bytes_;
     }
     Lease(const Lease&) = delete;
@@ -39,6 +40,7 @@ class UploadWindow {
   };
 
  private:
+  const size_t capacity_bytes_;
   /// Held by the one thread that waits for `release_`.
   std::mutex queue_mutex_;
   std::mutex mutex_;

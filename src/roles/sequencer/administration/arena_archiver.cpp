@@ -134,10 +134,18 @@ void ArenaArchiver::finish_change(ArenaId arena_id) {
 
 void ArenaArchiver::sweep_arenas() {
   prefetcher_.run_maintenance();
+  const PartitionStatus status =
+      context_.node.log_host.get_status(context_.partition_id).value_or(PartitionStatus{});
   // Repeats the loads that failed, and ends the wait for a deleted arena or a lost record.
   for (auto entry = deferred_requests_.begin(); entry != deferred_requests_.end();) {
     if (const ArenaId arena_id = (entry++)->first; !moving_arena_ids_.contains(arena_id)) {
       finish_change(arena_id);
+    } else if (status.lacks_majority_with_space) {
+      fail_deferred_requests(
+          arena_id, {ErrorCode::kOverloaded,
+                     fmt::format("arena_id={} cannot be loaded, because partition_id={} has no "
+                                 "majority with free disk space; delete arenas or add space",
+                                 arena_id, context_.partition_id)});
     }
   }
   // Only the record tells which ticks a lost blob held.
@@ -145,11 +153,9 @@ void ArenaArchiver::sweep_arenas() {
     load_arena({blob.arena_id()});
   }
   const Instant now = context_.node.environment.get_time();
-  const std::vector<NodeId> voter_ids = context_.node.log_host.get_status(context_.partition_id)
-                                            .value_or(PartitionStatus{})
-                                            .voter_ids;
-  majority_unix_s_ = find_majority_unix_s(context_.node.cluster.get_map(), voter_ids);
-  majority_unix_s_max_ = find_majority_unix_s_max(context_.node.cluster.get_map(), voter_ids);
+  majority_unix_s_ = find_majority_unix_s(context_.node.cluster.get_map(), status.voter_ids);
+  majority_unix_s_max_ =
+      find_majority_unix_s_max(context_.node.cluster.get_map(), status.voter_ids);
   std::erase_if(trim_retry_times_, [&](const auto& entry) { return now >= entry.second; });
   const ArenaRecords& arenas = context_.state.get_arenas();
   auto position = arenas.upper_bound(swept_resident_id_);

@@ -26,7 +26,7 @@ class ArenaArchiver {
   [[nodiscard]] bool use_arena(ArenaId arena_id, bool wakes = false);
   /// Follows a use_arena() that returned false. Runs `request` when that may have changed, so one
   /// that wakes must call it again. Returns false, and drops `request`, if too many are waiting. If
-  /// the object store fails, a non-empty `on_failed` runs instead.
+  /// the object store fails or the disks are full, a non-empty `on_failed` runs instead.
   [[nodiscard]] bool defer_request(ArenaId arena_id, Task request, FailureHandler on_failed = {});
   [[nodiscard]] bool prepare_wake(ArenaId arena_id) { return prefetcher_.prepare_wake(arena_id); }
   /// Follows an applied archival or load, whether or not it had an effect.

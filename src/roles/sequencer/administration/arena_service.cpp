@@ -586,6 +586,7 @@ pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request
   pb::ArenaResponse response;
   pb::ArenaList& list = *response.mutable_list();
   list.set_served_generation(context_.get_generation().value);
+  list.set_disk_available_bytes(context_.node.cluster.get_load().disk_available_bytes());
   auto position = arenas.upper_bound({request.after_arena_id()});
   const auto has_room = [&] {
     list.set_has_more(static_cast<uint32_t>(list.arenas_size()) == count_max);

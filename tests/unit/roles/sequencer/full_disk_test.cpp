@@ -317,6 +317,21 @@ TEST_F(FullDisk, ArchivedArenaAndUnfinishedImportAreInspectedAndDeleted) {
   }
 }
 
+TEST_F(FullDisk, RequestForAnArchivedArenaNamesTheFullDisks) {
+  log_options.segment_bytes = 1 << 20;
+  options.archival_delay = 1s;
+  start_members();
+  arena_id = {create_arena("archived").arena().arena_id()};
+  simulation.run_for(10s);
+  fill_disks();
+  pb::ArenaRequest request;
+  request.mutable_inspect()->set_arena_id(arena_id.value);
+  EXPECT_THAT(call_leader(request).error_message(), testing::HasSubstr("free disk space"));
+  set_disks_full(false);
+  simulation.run_for(5s);
+  EXPECT_EQ(call_leader(request).arena().arena_id(), arena_id.value);
+}
+
 TEST_F(FullDisk, OpeningsOfClosedConnectionsAreNotLoggedAfterThePause) {
   log_options.segment_bytes = 1 << 20;
   start_members();
