@@ -1,4 +1,4 @@
-"""Only finished arenas move to the object store, so a restore limits its unfinished ones."""
+"""How many arenas and revocations a restore has in progress at a time."""
 
 import asyncio
 import itertools
@@ -8,7 +8,7 @@ import shutil
 from backup_fixture import BackupClusterTest
 from client.http_api import send_request
 from client.wire import Reader
-from fixture import TIMEOUT_S
+from fixture import TIMEOUT_S, wait_until
 from record_fixture import encode_field
 
 # A field number of ArenaList.
@@ -17,7 +17,7 @@ DISK_AVAILABLE_BYTES = 4
 
 class RestoreWindowTest(BackupClusterTest):
     async def forward_requests(self, reader, writer):
-        """States that the disks are nearly full, and records the arena of each blob."""
+        """States that the disks are nearly full, and records the uploads."""
         try:
             while True:
                 header = (await reader.readuntil(b"\r\n\r\n")).decode()
@@ -28,6 +28,9 @@ class RestoreWindowTest(BackupClusterTest):
                     self.uploaded_arena_ids.append(int(blob[1]))
                     # Concurrent uploads would interleave during this time.
                     await asyncio.sleep(0.1)
+                if method == "POST" and target.startswith("/v1/revocations"):
+                    self.revocation_bodies.add(body)
+                    await wait_until(self.has_enough_revocations)
                 status, content = await send_request(
                     self.url, method, target, self.admin, body, TIMEOUT_S
                 )
@@ -39,6 +42,31 @@ class RestoreWindowTest(BackupClusterTest):
         except (asyncio.IncompleteReadError, ConnectionError):
             writer.close()
 
+    async def has_enough_revocations(self):
+        return len(self.revocation_bodies) >= 16
+
+    async def restore_through_proxy(self):
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        self.uploaded_arena_ids, self.listings, self.revocation_bodies = [], [], set()
+        async with await asyncio.start_server(self.forward_requests, "127.0.0.1") as proxy:
+            url = f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+            exit_code, output = await self.cluster.run_command(
+                "restore", self.backup_directory, "--url", url, "--token", self.admin
+            )
+        self.assertEqual(exit_code, 0, output)
+
+    async def test_revocations_of_a_small_backup_wait_for_the_nodes_together(self):
+        await self.create_arenas(1)
+        await asyncio.gather(
+            *(
+                self.cluster.api.fetch_bytes("POST", "/v1/revocations", {"subject": f"s{index}"})
+                for index in range(64)
+            )
+        )
+        await self.restore_through_proxy()
+        self.assertTrue(await self.has_enough_revocations())
+
     async def test_arenas_that_exceed_the_free_space_together_are_uploaded_in_turn(self):
         arena_ids = await self.create_arenas(4)
         for arena_id in arena_ids:
@@ -47,16 +75,7 @@ class RestoreWindowTest(BackupClusterTest):
                 await self.pause_arena(arena_id)
             ticks = "--first-tick", 2, "--last-tick", 4
             await self.check_command("experiment", "save", arena_id, "Trial", *ticks)
-        await self.check_command("backup", self.backup_directory)
-        await self.replace_cluster()
-
-        self.uploaded_arena_ids, self.listings = [], []
-        async with await asyncio.start_server(self.forward_requests, "127.0.0.1") as proxy:
-            url = f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
-            exit_code, output = await self.cluster.run_command(
-                "restore", self.backup_directory, "--url", url, "--token", self.admin
-            )
-        self.assertEqual(exit_code, 0, output)
+        await self.restore_through_proxy()
         self.assertGreaterEqual(len(self.uploaded_arena_ids), 2 * len(arena_ids))
         upload_order = [arena_id for arena_id, _ in itertools.groupby(self.uploaded_arena_ids)]
         self.assertCountEqual(upload_order, arena_ids)

@@ -41,6 +41,7 @@ Backup, restore and merge.
 - [One revocation made all later backups unrestorable](bug-revocation-exceeds-restore-limit.md)
 - [A second restore from another cluster's backup kept its sequential ids](bug-second-restore-keeps-foreign-id.md)
 - [A merge that skipped every arena reset all views](bug-skipped-merge-resets-views.md)
+- [A restore stored only 10 revoked subjects per second](bug-slow-restore-of-revocations.md)
 - [A terminated backup of 256 or more arenas kept none of its batch](bug-terminated-backup-keeps-nothing.md)
 - [A restore of large arenas filled the disks with unfinished copies](bug-unfinished-arenas-fill-disks.md)
 - [An unfinished restore kept an arena from its id (open)](bug-unfinished-restore-holds-id.md)

@@ -38,6 +38,9 @@ constexpr size_t kRequestWindowBytes = size_t{16} << 20;
 /// free disk space divided by this. The log needs several times as much.
 constexpr size_t kUnfinishedSpaceDivisor = 8;
 
+/// A revocation waits for a report of each node, which takes at least as long as this many arenas.
+constexpr size_t kArenasPerRevocation = 32;
+
 /// A partition restores this many arenas at a time, whose entries share the syncs of its log.
 constexpr size_t kQueueCountPerPartition = 4;
 
@@ -130,7 +133,8 @@ Result<void> send_revocations(ApiClient& client, const RevocationTimes& revocati
   }
   return run_in_parallel(
       client.get_endpoint(), bodies.size(),
-      [&](ApiClient& worker, size_t index) { return send_body(worker, bodies[index]); });
+      [&](ApiClient& worker, size_t index) { return send_body(worker, bodies[index]); },
+      kArenasPerRevocation);
 }
 
 Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revocations,
