@@ -34,8 +34,8 @@ struct TlsOptions {
   std::string private_key_file;
   /// Loading fails unless that certificate is valid for each of these DNS names.
   std::vector<std::string> required_names;
-  /// Loading fails if the certificate lacks its issuer and names a URL for it, as those of public
-  /// CAs do. A reload always fails then. See Runtime::lacks_certificate_issuer().
+  /// Loading fails if the certificate is of a public CA and lacks its issuer. A reload always fails
+  /// then. See Runtime::lacks_certificate_issuer().
   bool requires_intermediate = false;
   /// The certificates that connect() trusts; the system's if empty. The host is always verified.
   std::string trusted_certificate_file;

@@ -155,6 +155,25 @@ bool lacks_issuer(SSL_CTX* server_context) {
   return is_missing;
 }
 
+/// The CA/Browser Forum requires one of its policies in each certificate that browsers trust, and
+/// forbids a root to issue one directly.
+bool is_from_public_authority(const X509* certificate) {
+  constexpr std::string_view kPolicyPrefix = "2.23.140.1.";
+  const OpenSslPointer<CERTIFICATEPOLICIES, CERTIFICATEPOLICIES_free> policies(
+      static_cast<CERTIFICATEPOLICIES*>(
+          X509_get_ext_d2i(certificate, NID_certificate_policies, nullptr, nullptr)));
+  for (int index = 0; index < sk_POLICYINFO_num(policies.get()); ++index) {
+    std::array<char, 32> policy_id{};
+    OBJ_obj2txt(policy_id.data(), policy_id.size(),
+                sk_POLICYINFO_value(policies.get(), index)->policyid,
+                /*no_name=*/1);
+    if (std::string_view(policy_id.data()).starts_with(kPolicyPrefix)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Result<Context> load_client_context(const TlsOptions& options) {
   Context context = make_context(TLS_client_method());
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
@@ -366,8 +385,7 @@ Result<void> TlsContext::load_files(bool requires_intermediate) {
   TICKARENA_RETURN_IF_ERROR(server_context);
   const bool is_issuer_missing = *server_context != nullptr && lacks_issuer(server_context->get());
   if (requires_intermediate && is_issuer_missing &&
-      X509_get_ext_by_NID(SSL_CTX_get0_certificate(server_context->get()), NID_info_access, -1) >=
-          0) {
+      is_from_public_authority(SSL_CTX_get0_certificate(server_context->get()))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "certificate_file={} lacks the certificate of its issuer; use the whole "
                       "chain, such as fullchain.pem",

@@ -5,6 +5,7 @@ import subprocess
 from deployment import EXECUTABLE, GATEWAYS, DeploymentTest, wait_until
 
 ISSUER_URL = "authorityInfoAccess=caIssuers;URI:http://ca.test/intermediate.der"
+PUBLIC_POLICY = "certificatePolicies=2.23.140.1.2.1"
 PROBLEM = "lacks the certificate of its issuer"
 
 
@@ -39,7 +40,7 @@ class MissingIntermediateTest(DeploymentTest):
         return subprocess.run(command, capture_output=True).returncode
 
     def test_leaf_of_a_public_ca_is_refused_but_a_node_still_starts(self) -> None:
-        leaf = self.issue_certificate("leaf", "intermediate", ISSUER_URL)
+        leaf = self.issue_certificate("leaf", "intermediate", ISSUER_URL, PUBLIC_POLICY)
         self.certificate_file.write_bytes(leaf)
         check = self.run_command("node", "--check")
         self.assertNotEqual(check.returncode, 0)
@@ -55,7 +56,9 @@ class MissingIntermediateTest(DeploymentTest):
 
     def test_leaf_that_a_private_root_may_have_issued_is_reported(self) -> None:
         self.start_cluster()
-        leaf = self.issue_certificate("leaf", "intermediate")
+        leaf = self.issue_certificate(
+            "leaf", "intermediate", ISSUER_URL, "certificatePolicies=1.2.3"
+        )
         self.certificate_file.write_bytes(leaf)
         check = self.run_command("node", "--check")
         self.assertEqual(check.returncode, 0)
