@@ -97,6 +97,15 @@ export async function enterName(page, name) {
   return page;
 }
 
+/**
+ * Replaces the text in the code panel. fill() selects the text only in the DOM, and an editor that
+ * has just got the focus may restore its own selection before the insertion.
+ */
+export async function replaceProgram(page, source) {
+  await page.getByRole("textbox", { name: "Program" }).press("ControlOrMeta+A");
+  await (source ? page.keyboard.insertText(source) : page.keyboard.press("Delete"));
+}
+
 export function clickButton(scope, name) {
   return scope.getByRole("button", { name, exact: true }).click();
 }

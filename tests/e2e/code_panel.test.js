@@ -7,6 +7,7 @@ import {
   clickButton,
   createContext,
   joinInBrowser,
+  replaceProgram,
   saveScreenshot,
   useClusterAndBrowser,
   waitForStatus,
@@ -28,7 +29,7 @@ async function waitForOutput(page, pattern) {
 }
 
 async function runProgram(page, source, pattern) {
-  await page.getByRole("textbox", { name: "Program" }).fill(source);
+  await replaceProgram(page, source);
   await clickButton(page, "Run");
   return waitForOutput(page, pattern ?? /Finished|Error/);
 }
@@ -43,7 +44,7 @@ test("an example drives the student's own rover, and the draft survives a reload
     rovers.map(({ x, y }) => Math.hypot(x - 3, y - 2) < 1),
     [true],
   );
-  await page.getByRole("textbox", { name: "Program" }).fill("// was 1");
+  await replaceProgram(page, "// was 1");
   await page.reload();
   await clickButton(page, "Code");
   assert.equal(await page.getByRole("textbox", { name: "Program" }).innerText(), "// was 1");

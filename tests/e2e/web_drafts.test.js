@@ -5,6 +5,7 @@ import {
   clickButton,
   createProfile,
   enterName,
+  replaceProgram,
   useClusterAndBrowser,
   waitForStatus,
   waitForText,
@@ -19,7 +20,7 @@ async function visitEditor(openPage, link, editDraft) {
   const page = await openPage(`${link}&name=Ada`);
   await clickButton(page, "Code");
   const source = await getEditor(page).innerText();
-  await (typeof editDraft === "string" ? getEditor(page).fill(editDraft) : editDraft?.(page));
+  await (typeof editDraft === "string" ? replaceProgram(page, editDraft) : editDraft?.(page));
   await page.close();
   return source;
 }
@@ -83,7 +84,7 @@ test("a guest with a personal link does not get the draft of another guest with 
   const { id, student } = await createArena("Lesson");
   const saveSource = (source) => async (page) => {
     assert.deepEqual(await listOffers(page), []);
-    await getEditor(page).fill(source);
+    await replaceProgram(page, source);
     await clickButton(page, "Run");
     await waitForText(page, "version 1 saved");
   };

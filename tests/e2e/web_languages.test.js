@@ -4,6 +4,7 @@ import { Api, createSimulation, joinArena, Robot } from "tickarena";
 import {
   clickButton,
   joinInBrowser,
+  replaceProgram,
   saveScreenshot,
   useClusterAndBrowser,
   waitForStatus,
@@ -34,7 +35,7 @@ async function openEditor(t, language) {
 
 async function runProgram(page, source, pattern = /Finished|Error/) {
   if (source !== undefined) {
-    await page.getByRole("textbox", { name: "Program" }).fill(source);
+    await replaceProgram(page, source);
   }
   await clickButton(page, "Run");
   await page.getByLabel("Output").getByText(pattern).first().waitFor();

@@ -7,6 +7,7 @@ import {
   clickWorld,
   createProfile,
   joinInBrowser,
+  replaceProgram,
   toPagePoint,
   useClusterAndBrowser,
   waitForStatus,
@@ -38,7 +39,7 @@ async function openLesson(t, scene) {
 }
 
 async function runProgram(page, source) {
-  await page.locator(".cm-content").fill(source);
+  await replaceProgram(page, source);
   await clickButton(page, "Run");
   const output = page.getByLabel("Output");
   await output.getByText("Finished.").waitFor();
@@ -135,7 +136,7 @@ test("a key that is held across the finish gets no warning, unlike a later one",
 test("the programs dialog names a used name and a deleted program", async (t) => {
   const { links, page } = await openLesson(t, { kind: "empty" });
   await clickButton(page, "Code");
-  await page.locator(".cm-content").fill("// Draft");
+  await replaceProgram(page, "// Draft");
   const token = await page.evaluate(() => arena.identityToken);
   const api = new Api({ ...parseLink(links.student), token });
   const { id } = await api.createProgram(links.id, {

@@ -1,7 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import puppeteer from "puppeteer-core";
-import { clickButton, createProfile, useClusterAndBrowser, waitForStatus } from "./browser.js";
+import {
+  clickButton,
+  createProfile,
+  replaceProgram,
+  useClusterAndBrowser,
+  waitForStatus,
+} from "./browser.js";
 import { TIMEOUT_MS, waitUntil } from "./cluster.js";
 
 const fixture = useClusterAndBrowser();
@@ -35,7 +41,7 @@ async function waitForOutput(page, pattern) {
 }
 
 async function runProgram(page, source, pattern = /Finished|Error/) {
-  await getEditor(page).fill(source);
+  await replaceProgram(page, source);
   await clickButton(page, "Run");
   return waitForOutput(page, pattern);
 }
@@ -53,10 +59,10 @@ test("a keystroke in an older tab keeps the program that a newer tab saved", asy
   const { openTab } = await createStudent(t);
   const older = await openTab();
   await clickButton(older, "Code");
-  await getEditor(older).fill("// first");
+  await replaceProgram(older, "// first");
   const newer = await openTab();
   await clickButton(newer, "Code");
-  await getEditor(newer).fill("// second");
+  await replaceProgram(newer, "// second");
   await newer.close();
   await getEditor(older).getByText("// second").waitFor();
   await getEditor(older).press("Control+End");
@@ -319,7 +325,7 @@ test("the page survives a program that exhausts its memory", async (t) => {
 
 test("Tab indents, and Run ends on a closed page", async (t) => {
   const page = await openCodePanel(t);
-  await getEditor(page).fill("");
+  await replaceProgram(page, "");
   await page.keyboard.press("Tab");
   await page.keyboard.type("// was");
   assert.equal(await getEditor(page).innerText(), "  // was");

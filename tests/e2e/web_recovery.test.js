@@ -11,6 +11,7 @@ import {
   copyWithButton,
   createProfile,
   launchBrowser,
+  replaceProgram,
   waitForStatus,
   waitForText,
 } from "./browser.js";
@@ -104,11 +105,14 @@ test("an open page recovers from a restore, without the state of the lost ticks"
   await clickButton(page, "Record");
   await clickButton(page, "Code");
   // The view is not live from the outage until the rewind, so this wait spans the rewind.
-  await page.getByRole("textbox", { name: "Program" }).fill(`arena.on("status", async () => {
+  await replaceProgram(
+    page,
+    `arena.on("status", async () => {
     const { tick } = arena.tickInfo;
     if ((await arena.waitForTick(30)).tick < tick) console.log("rewound");
   });
-  console.log("listening");`);
+  console.log("listening");`,
+  );
   await clickButton(page, "Run");
   const waitForOutput = (text) => page.getByLabel("Output").getByText(text).first().waitFor();
   await waitForOutput("listening");

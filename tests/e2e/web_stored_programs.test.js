@@ -6,6 +6,7 @@ import {
   clickButton,
   copyWithButton,
   createProfile,
+  replaceProgram,
   saveScreenshot,
   useClusterAndBrowser,
   waitForStatus,
@@ -24,7 +25,7 @@ async function openOnNewDevice(t, link) {
 }
 
 async function runProgram(page, source, expectedText) {
-  await getEditor(page).fill(source);
+  await replaceProgram(page, source);
   await clickButton(page, "Run");
   await waitForText(page, expectedText);
 }
@@ -50,10 +51,10 @@ test("an edit whose response is lost, and its undo, both become versions", async
   const page = await openOnNewDevice(t, `${links.student}&name=Ada`);
   await runProgram(page, "// one", "JavaScript: version 1 saved");
   const reconnect = await cutRequests(page, (route) => route.fetch().then(() => route.abort()));
-  await getEditor(page).fill("// two");
+  await replaceProgram(page, "// two");
   await clickButton(page, "Run");
   await waitUntil(async () => (await readVersions(links))[0].includes("// two"));
-  await getEditor(page).fill("// one");
+  await replaceProgram(page, "// one");
   await waitForText(page, "JavaScript: only in this browser");
   await page.reload();
   await reconnect();
@@ -140,9 +141,9 @@ test("a student continues on another device, and neither overwrites the other", 
   const second = await openOnNewDevice(t, await copyWithButton(first, "Link for another device"));
   await getEditor(second).getByText("// one").waitFor();
   const reconnect = await cutRequests(first);
-  await getEditor(second).fill("// two");
+  await replaceProgram(second, "// two");
   await waitForText(second, "JavaScript: version 2 saved");
-  await getEditor(first).fill("// three");
+  await replaceProgram(first, "// three");
   await reconnect();
   await waitForText(first, "JavaScript (2): version 1 saved");
 

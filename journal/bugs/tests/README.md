@@ -14,3 +14,4 @@ Tests and documents.
 - [The simulation's timeout ended runs that made progress](bug-simulation-timeout.md)
 - [Two test clusters could draw the same subnet](bug-test-clusters-share-subnet.md)
 - [Tests timed out before a late hibernation](bug-tests-time-out-before-late-hibernation.md)
+- [A browser test's program was inserted before the starter program](bug-test-prepends-program.md)
