@@ -89,6 +89,7 @@ MicroPython also forgets the order of a dictionary's keys, and of equal items in
 | Patch the constant in `mp_map_init()` that gives each dictionary its flags | Everything is ordered, but so is the interpreter's table of JavaScript proxies: 30,000 sensor reads took 14.7 s instead of 3.9 s |
 | Patch it to read the flags from memory, and set them after the start | Chosen: 3.6 s. The patch has 14 bytes, the package's version is pinned, and a file without that code is refused. A table whose name's uses cannot show the order is still a hash table |
 | Build MicroPython with that change | Not built: it needs Emscripten, and vendored sources |
-| The built-in sort on pairs of key and index | Removed: unstable for objects that define only `<`. A merge sort in Python takes 1.4 s instead of 0.2 s for 50,000 random keys |
+| A merge sort in Python for every sort | An independent test took 42 s instead of 2 s for 1,000 sorts. It now sorts only the program's own objects, which may define only `<` |
+| No check of an ordered dictionary's keys | It accepted a list, as that test showed. Displays, and assignments to a dictionary's name, now call `hash()`; other insertions do not |
 
 Downloads on demand, in the gzip copies that the gateway now sends: Python 254 kB (interpreter 192, runtime 62); blocks 197 kB.

@@ -106,6 +106,7 @@ for (const [expression, expected] of [
   ['f"{2.5:.0f}"', "2"],
   ['"é".upper()', "É"],
   ["range(3) == range(3)", "True"],
+  ["dict([([1], 2)])", "no result"],
 ]) {
   test(`${expression} gives ${expected} or an error`, { todo: libraryTodo }, async () => {
     const { lines, lineNumber } = await runInPageRuntime(`print(${expression})`);

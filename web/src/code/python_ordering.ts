@@ -5,10 +5,17 @@ import type { SyntaxNode } from "@lezer/common";
 import { listChildren, type PythonSource } from "./python_syntax";
 
 export const ORDERING_IMPORTS = `from _ordering import reversed, sorted, get_method as _get_method
-from _ordering import make_dict as _make_dict, make_hash_table as _make_hash_table`;
+from _ordering import make_dict as _make_dict, make_hash_table as _make_hash_table
+from _ordering import check_key as _check_key, copy_to_hash_table as _copy_to_hash_table
+from _ordering import make_hash_table_from_keys as _make_hash_table_from_keys`;
+
+const HASH_TABLE_FACTORIES = new Map([
+  ["dict", "_copy_to_hash_table"],
+  ["dict.fromkeys", "_make_hash_table_from_keys"],
+]);
 
 /** These reach a variable or an attribute without its name. */
-const REFLECTION_PATTERN = /^(__dict__|eval|exec|getattr|globals|locals|vars)$/;
+const REFLECTION_PATTERN = /^(__dict__|dir|eval|exec|globals|locals|vars)$/;
 
 /** Whether `node`, which may hold a dictionary, is only assigned, read by key or counted. */
 function ignoresOrder(source: PythonSource, node: SyntaxNode): boolean {
@@ -33,6 +40,9 @@ function makeOrderTest(source: PythonSource): (node: SyntaxNode) => boolean {
     const expression = node.name === "PropertyName" ? node.parent : node;
     if (/^(Variable|Property)Name$/.test(node.name) && !ignoresOrder(source, expression ?? node)) {
       orderedNames.add(source.getText(node));
+    } else if (node.name === "String") {
+      // It may be an argument of getattr().
+      orderedNames.add(source.getText(node).slice(1, -1));
     }
   }
   return (node) => {
@@ -64,16 +74,37 @@ function convertDictionary(source: PythonSource, node: SyntaxNode, factory: stri
   }
 }
 
+/** Checks the key of each `name[key] = value`, if an ordered dictionary is assigned to `name`. */
+function checkKeys(source: PythonSource, isOrderIgnored: (node: SyntaxNode) => boolean): void {
+  const names = new Set(
+    source.nodes
+      .filter((node) => node.prevSibling?.name === "AssignOp" && !isOrderIgnored(node))
+      .filter((node) => /^Dictionary/.test(node.name) || /^dict\b/.test(source.getText(node)))
+      .map((node) => source.getName(node.parent?.firstChild)),
+  );
+  names.delete(undefined);
+  for (const node of source.nodes) {
+    const isTarget = node.name === "Subscript" && node.parent?.nextSibling?.name === "AssignOp";
+    const mayBeSlice = isTarget && source.getText(node).includes(":");
+    if (isTarget && !mayBeSlice && names.has(source.getName(node.prevSibling))) {
+      source.replaceText({ from: node.from, to: node.from + 1 }, "[_check_key((");
+      source.replaceText({ from: node.to - 1, to: node.to }, "))]");
+    }
+  }
+}
+
 export function keepOrder(source: PythonSource): void {
   // An ordered dictionary searches its keys one by one, so a large table should be a hash table.
   const isOrderIgnored = makeOrderTest(source);
+  checkKeys(source, isOrderIgnored);
   for (const node of source.nodes) {
     const isCallee = node.parent?.name === "CallExpression" && !node.prevSibling;
     const methodName = isCallee && node.name === "MemberExpression" && source.getName(node);
+    const factory = isCallee && HASH_TABLE_FACTORIES.get(source.getText(node));
     if (/^Dictionary(Comprehension)?Expression$/.test(node.name)) {
       convertDictionary(source, node, isOrderIgnored(node) ? "_make_hash_table" : "_make_dict");
-    } else if (source.getText(node) === "dict()" && isOrderIgnored(node)) {
-      source.replaceText(node, "_make_hash_table([])");
+    } else if (factory && node.parent && isOrderIgnored(node.parent)) {
+      source.replaceText(node, factory);
     } else if (methodName && /^(items|keys|sort)$/.test(methodName)) {
       source.surroundNode(node, "_get_method(");
       const from = node.getChild(".")?.from ?? node.to;

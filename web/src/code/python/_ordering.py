@@ -14,11 +14,19 @@ _map_flags = uctypes.bytearray_at(32, 1)
 _HASH_TABLE_FLAGS = 1
 _ORDERED_FLAGS = 5
 _map_flags[0] = _ORDERED_FLAGS
+# For these types, two keys are equal if neither is less.
+_BUILT_IN_KEY_TYPES = {bool, int, float, str, tuple, list}
+
+
+def check_key(key: object) -> object:
+    """Raises TypeError for an unhashable `key`, which an ordered dictionary would accept."""
+    hash(key)
+    return key
 
 
 def make_dict(entries: "list[tuple]") -> dict:
     """`{}` and a trailing comma give an empty entry."""
-    return dict(filter(None, entries))
+    return {check_key(key): value for key, value in filter(None, entries)}
 
 
 def make_hash_table(entries: "Iterable[tuple]") -> dict:
@@ -27,6 +35,16 @@ def make_hash_table(entries: "Iterable[tuple]") -> dict:
     table: dict = {}
     _map_flags[0] = _ORDERED_FLAGS
     table.update(filter(None, entries))
+    return table
+
+
+def make_hash_table_from_keys(keys: "Iterable", value: object = None) -> dict:
+    return make_hash_table((key, value) for key in keys)
+
+
+def copy_to_hash_table(entries: "Iterable" = (), **values: object) -> dict:
+    table = make_hash_table(())
+    table.update(entries, **values)
     return table
 
 
@@ -92,9 +110,18 @@ def _sort_indices(indices: "list[int]", keys: list) -> "list[int]":
 def sorted(items: "Iterable", *, key: "Callable | None" = None, reverse: bool = False) -> list:
     values = list(items)
     keys = values if key is None else [key(value) for value in values]
+    key_types = set(map(type, keys))
     step = -1 if reverse else 1
-    indices = _sort_indices(list(range(len(values)))[::step], keys)
-    return [values[index] for index in indices[::step]]
+    # The built-in sort is unstable, but about 20 times as fast.
+    if not key_types <= _BUILT_IN_KEY_TYPES:
+        indices = _sort_indices(list(range(len(values)))[::step], keys)[::step]
+    elif key is None and len(key_types) < 2:
+        values.sort(reverse=reverse)
+        return values
+    else:
+        entries = builtins.sorted(zip(keys, range(0, step * len(keys), step)), reverse=reverse)
+        indices = [step * entry[1] for entry in entries]
+    return [values[index] for index in indices]
 
 
 def get_method(target: object, name: str) -> "Callable":
