@@ -10,3 +10,5 @@ the warm-up too, and a student who never joins still fails the run.
 
 **Result.** With two runs on one core, 7 of 16 failed before and none of 16 after. With three, 4 of 9 still fail: a saturated core completes about three handshakes per second,
 and a student waits behind the spectators. The runner gives each of these tests two cores.
+
+**Cost.** An independent review confirmed that these tests are less strict in that one respect: a student's join may take 9 or 19 s instead of 1 s.
