@@ -236,8 +236,13 @@ OrderedJson export_teams(const match::Definition& definition, ExportedStarts& st
     const auto has_same_starts = [&](const match::Team& other) {
       return other.first_start_index == 0 && other.start_count == team->start_count;
     };
-    const bool shares_starts = team->first_start_index == 0 && team->start_count != 0 &&
-                               std::ranges::count_if(definition.teams, has_same_starts) > 1;
+    // A team's own starts follow those of the scene and of all earlier teams.
+    const bool precedes_earlier_team =
+        std::any_of(std::next(team), definition.teams.rend(),
+                    [](const match::Team& earlier) { return earlier.first_start_index != 0; });
+    const bool shares_starts =
+        team->first_start_index == 0 && team->start_count != 0 &&
+        (precedes_earlier_team || std::ranges::count_if(definition.teams, has_same_starts) > 1);
     if (!shares_starts && team->first_start_index + team->start_count == starts.size()) {
       object["rover_starts"] = export_starts(starts.last(team->start_count));
       object["rover_area"] = export_rectangle({team->area_minimum, team->area_maximum});

@@ -369,8 +369,14 @@ CommandExecutor::Outcome CommandExecutor::apply(const RemoveParticipantCommand& 
   for (const JointId joint_id : collect_owned_ids(ownership.joint_owners, participant_id)) {
     remove_joint(joint_id, state_, events_);
   }
+  const bool keeps_player = state_.match && sender_ == kApiSender && !command.is_blocked &&
+                            get_match().keeps_cleared_player(participant_id);
   for (const BodyId body_id : collect_owned_ids(ownership.body_owners, participant_id)) {
-    remove_body_and_player(body_id);
+    if (keeps_player) {
+      remove_body(body_id, state_, events_);
+    } else {
+      remove_body_and_player(body_id);
+    }
   }
   state_.holds.erase_if([&](const auto& entry) { return entry.key.sender == participant_id; });
   return 0;

@@ -84,6 +84,8 @@ Result<BodyId> MatchController::add_rover(ParticipantId participant_id, match::T
         position, {.id = participant_id,
                    .team = team != 0 ? team : select_smallest_team(),
                    .status = can_join ? PlayerStatus::kPlaying : PlayerStatus::kWaiting});
+  } else if (position->is_playing() && !is_teacher) {
+    Attendance(state_, events_).exclude_teachers();
   }
   Result<BodyId> rover_id = create_rover(participant_id, state_);
   if (rover_id) {
@@ -107,6 +109,19 @@ void MatchController::withdraw_player(ParticipantId participant_id) {
       end_round();
     }
   }
+}
+
+bool MatchController::keeps_cleared_player(ParticipantId participant_id) const {
+  const auto eliminates_player = [](const match::Rule& rule) {
+    return std::ranges::count(rule.actions, match::ActionType::kEliminate, &match::Action::type) !=
+           0;
+  };
+  const Player* player = scoreboard_.find_player(participant_id);
+  return state_.engine.get_version() >= 5 && player != nullptr && player->is_playing() &&
+         scoreboard_.status.phase == Phase::kRunning &&
+         definition_.get_permissions(Phase::kRunning).can_join &&
+         definition_.remaining_player_count == 0 &&
+         std::ranges::none_of(definition_.rules, eliminates_player);
 }
 
 MatchController::Outcome MatchController::set_team(const SetTeamCommand& command) {

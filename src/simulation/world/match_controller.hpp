@@ -25,6 +25,9 @@ class MatchController {
                                          bool is_teacher);
   /// Follows the removal of the participant's rover. Their row stays until the round is archived.
   void withdraw_player(ParticipantId participant_id);
+  /// Returns true if the clearing of an offline student leaves them in the round, as it does with
+  /// `can_join` unless a player without a rover would outlast the others.
+  [[nodiscard]] bool keeps_cleared_player(ParticipantId participant_id) const;
   Outcome set_team(const SetTeamCommand& command);
   Outcome set_gripper(ParticipantId participant_id, bool is_closed);
   Outcome adjust_score(const AdjustScoreCommand& command);

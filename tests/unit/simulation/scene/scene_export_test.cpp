@@ -40,6 +40,27 @@ TEST(SceneExport, EveryTemplateCompilesToTheSameScene) {
   }
 }
 
+TEST(SceneExport, KeepsTheStartsAndAreasOfAnyThreeTeams) {
+  const auto format_team = [](int index, int kind) {
+    const std::array<std::string, 3> placements = {
+        "", fmt::format(R"(, "rover_area": {{"min": [-6, {}], "max": [-3, 5]}})", index),
+        fmt::format(R"(, "rover_starts": [{{"position": [0, {}]}}])", 2 * index)};
+    return fmt::format(R"({{"name": "{}", "color": "#ff0000"{}}})", index, placements.at(kind));
+  };
+  for (int kinds = 0; kinds < 27; ++kinds) {
+    const std::string document = fmt::format(
+        R"({{"kind": "empty", "rover_starts": [{{"position": [4, 0]}}],
+             "match": {{"teams": [{}, {}, {}]}}}})",
+        format_team(0, kinds % 3), format_team(1, kinds / 3 % 3), format_team(2, kinds / 9));
+    SCOPED_TRACE(document);
+    const world::Scene expected = get_scene(create_world(document));
+    const world::Scene actual =
+        get_scene(create_world(export_scene(create_world(document)).value()));
+    EXPECT_TRUE(actual.match == expected.match);
+    EXPECT_TRUE(actual.rovers == expected.rovers);
+  }
+}
+
 TEST(SceneExport, KeepsMovingAndSpawnedBodiesButNoRover) {
   for (const char* kind : {"pendulums", "pile", "collect"}) {
     SCOPED_TRACE(kind);

@@ -55,7 +55,8 @@ class MatchTest : public testing::Test {
 
   CommandStatus send_command(uint32_t sender, const Command& command) {
     const Bytes data = encode_command(command);
-    run_tick(std::array{TickCommand{{sender}, sender == kReferee, data}});
+    run_tick(
+        std::array{TickCommand{{sender}, sender == kReferee || sender == kApiSender.value, data}});
     const auto& results = get_world().get_events().results;
     return results.empty() ? CommandStatus::kOk : results[0].status;
   }

@@ -174,6 +174,30 @@ TEST_F(MatchTest, RemovedPlayerKeepsTheirRowAndCannotPlayAgainInTheRound) {
   EXPECT_EQ(drive_rover(1, 1), kWrongPhase);
 }
 
+TEST_F(MatchTest, ClearedStudentKeepsTheirScoreAndPlaysOnTheirReturn) {
+  start_document(R"({"kind": "collect"})");
+  claim_rovers(1);
+  start_round_without({});
+  ASSERT_EQ(send_command(kReferee, AdjustScoreCommand{.participant_id = {1}, .amount = 2}), kOk);
+  ASSERT_EQ(send_command(kApiSender.value, RemoveParticipantCommand{{1}, false}), kOk);
+  EXPECT_EQ(drive_rover(1, 1), kNoRover);
+  ASSERT_EQ(send_command(kReferee, ClaimRoverCommand{}), kOk);
+  ASSERT_EQ(send_command(1, ClaimRoverCommand{}), kOk);
+  EXPECT_EQ(drive_rover(1, 1), kOk);
+  EXPECT_EQ(get_player(1).counters[0], 2);
+  EXPECT_FALSE(get_player(kReferee).is_playing());
+}
+
+TEST_F(MatchTest, ClearedStudentCannotOutlastTheOthers) {
+  for (const char* fields : {R"("remaining_players": 1)", R"("rules": [{"when": "player_counter",
+         "value": 9, "actions": [{"type": "eliminate"}]}])"}) {
+    create_match(fmt::format(R"("phases": {{"running": {{"can_join": true}}}}, {})", fields));
+    start_round();
+    ASSERT_EQ(send_command(kApiSender.value, RemoveParticipantCommand{{1}, false}), kOk);
+    EXPECT_EQ(get_player(1).status, PlayerStatus::kEliminated);
+  }
+}
+
 TEST_F(MatchTest, CorrectionChangesTheRoundThatItNames) {
   create_match(R"("duration_s": 9)");
   EXPECT_EQ(send_command(kReferee, AdjustScoreCommand{.team = 1, .amount = 1}), kWrongPhase);
