@@ -201,13 +201,15 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
     environment_.set_reading(stream_id, is_reading);
   }
 
-  void ping_if_silent(StreamId stream_id) {
+  bool ping_if_silent(StreamId stream_id) {
     Connection* connection = find_connection(stream_id);
     if (connection != nullptr &&
         environment_.get_time() - connection->last_input_at >= kStallPingDelay &&
         !std::exchange(connection->is_pinged, true)) {
       send_frame(stream_id, WebSocketOpcode::kPing, {});
+      return true;
     }
+    return connection != nullptr && connection->is_pinged;
   }
 
   bool has_recent_stall(StreamId stream_id) {
@@ -520,8 +522,8 @@ void WebSocketTransport::set_reading(StreamId stream_id, bool is_reading) {
   implementation_->set_reading(stream_id, is_reading);
 }
 
-void WebSocketTransport::ping_if_silent(StreamId stream_id) {
-  implementation_->ping_if_silent(stream_id);
+bool WebSocketTransport::ping_if_silent(StreamId stream_id) {
+  return implementation_->ping_if_silent(stream_id);
 }
 
 bool WebSocketTransport::has_recent_stall(StreamId stream_id) const {

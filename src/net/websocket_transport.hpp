@@ -79,8 +79,8 @@ class WebSocketTransport {
   void set_reading(StreamId stream_id, bool is_reading);
 
   /// Pings a connection that has been silent for a second. Call it at least every 250 ms, so that
-  /// only a stalled connection stays silent for 2 s.
-  void ping_if_silent(StreamId stream_id);
+  /// only a stalled connection stays silent for 2 s. Returns true until the next input.
+  bool ping_if_silent(StreamId stream_id);
   /// Returns true after a silence of 2 s or more, for five times its length or until clear_stall().
   [[nodiscard]] bool has_recent_stall(StreamId stream_id) const;
   void clear_stall(StreamId stream_id);

@@ -40,8 +40,8 @@ PLANTED_BUGS = [
         "list_connected_student",
         ("attendance",),
         "src/roles/sequencer/leadership/round_absences.cpp",
-        "sessions->is_connected(id)",
-        "sessions->is_connected(id) && id.value != 2",
+        "sessions->is_responsive(id)",
+        "sessions->is_responsive(id) && id.value != 2",
         schedule="attendance",
     ),
     PlantedBug(

@@ -86,3 +86,33 @@ test("a round waits for its only student, who is back after the countdown", asyn
   const scene = { kind: "line_following", match: { countdown_s: 0.25, duration_s: 3600 } };
   assert.equal((await startRoundDuringOutage(t, scene)).phase, "running");
 });
+
+test("a student whose open connection is silent waits, and plays once they are back", async (t) => {
+  const cluster = await startCluster();
+  const arenas = [];
+  t.after(() => {
+    arenas.forEach((arena) => arena.close());
+    return cluster.stop();
+  });
+  const links = await cluster.createArena({ kind: "sumo", match: { countdown_s: 3600 } });
+  const proxy = await startFaultProxy(t, links.student);
+  for (const link of [links.teacher, proxy.link]) {
+    arenas.push(await joinArena(link, { storesIdentity: false, timeoutMs: TIMEOUT_MS }));
+  }
+  const [teacher, student] = arenas;
+  const getStatus = () => teacher.getScoreboard().players[0].status;
+  proxy.isRefusing = true;
+  const deliverHeldData = proxy.holdConnections();
+  t.after(deliverHeldData);
+  await waitUntil(async () => {
+    await teacher.resetWorld();
+    await teacher.waitForSteps(61);
+    await teacher.startRound();
+    await teacher.waitForSteps(61);
+    return getStatus() === "waiting";
+  });
+  const { participants } = await cluster.api.getRoster(links.id);
+  assert.notEqual(participants.find(({ id }) => id === student.participantId).status, "offline");
+  proxy.isRefusing = false;
+  await waitUntil(() => getStatus() === "playing");
+});

@@ -12,6 +12,9 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kCheckInterval = 250ms;
+/// With the second before its ping, a client is silent after 5 s. The count keeps a stalled relay
+/// from reporting its clients.
+constexpr uint32_t kSilentCheckCount = 4s / kCheckInterval;
 /// An open waits this long for an election, so that it proceeds as soon as there is a leader.
 constexpr Duration kLeaderTimeout = 1s;
 constexpr Duration kOpenTimeout = 3s;
@@ -273,6 +276,19 @@ void CommandRelay::throttle_client(Client& client) {
   }
 }
 
+void CommandRelay::check_silence(Client& client) {
+  const bool was_silent = client.silent_check_count >= kSilentCheckCount;
+  client.silent_check_count =
+      transport_.ping_if_silent(client.stream_id) ? client.silent_check_count + 1 : 0;
+  const bool is_silent = client.silent_check_count >= kSilentCheckCount;
+  if (client.needs_silence_changes && is_silent != was_silent) {
+    pb::SilenceChange change;
+    change.set_handle(client.open_request.handle());
+    change.set_is_silent(is_silent);
+    links_.get_batcher().add_silence_change(environment_, client.leader_id, change);
+  }
+}
+
 void CommandRelay::send_open_request(Client& client) {
   const std::optional<NodeId> leader_id = leader_ids_[get_partition_id(client.get_arena_id())];
   if (!leader_id) {
@@ -360,6 +376,8 @@ void CommandRelay::handle_response(Client& client, const pb::SessionOpened& open
   client.phase = Phase::kOpen;
   client.deadline = kNever;
   client.tick_deadline = make_instant(opened.tick_deadline_ns());
+  client.needs_silence_changes = opened.needs_silence_changes();
+  client.silent_check_count = 0;
   // An earlier silence has delayed no command of this epoch.
   transport_.clear_stall(client.stream_id);
   if (opened.log_generation() != 0) {
@@ -455,7 +473,7 @@ void CommandRelay::check_clients(Instant now) {
       record_coverage("gateway.open_timeout");
       end_epoch(client, ErrorCode::kNoQuorum);
     } else if (client.phase == Phase::kOpen) {
-      transport_.ping_if_silent(client.stream_id);
+      check_silence(client);
     }
   }
   if (!partition_ids.empty()) {

@@ -94,6 +94,10 @@ class CommandRelay final : private Poller {
     TokenBucket message_bucket{kMessagesPerSecondMax, kMessageBurstMax};
     TokenBucket verification_bucket{kVerificationsPerSecondMax, kVerificationBurstMax};
     bool is_throttled = false;
+    /// In kOpen, see SessionOpened.
+    bool needs_silence_changes = false;
+    /// In kOpen, the consecutive checks that have found a ping unanswered.
+    uint32_t silent_check_count = 0;
 
     [[nodiscard]] ArenaId get_arena_id() const { return {open_request.arena_id()}; }
   };
@@ -115,6 +119,7 @@ class CommandRelay final : private Poller {
   /// As charge_messages(), for one command, which also counts toward the rate of its identity.
   bool charge_command(Client& client);
   void throttle_client(Client& client);
+  void check_silence(Client& client);
   void send_open_request(Client& client);
   void release_handle(Client& client);
   void end_epoch(Client& client, ErrorCode code, uint32_t retry_after_ms = 0);

@@ -49,6 +49,12 @@ void SessionBatcher::add_closed_handle(Environment& caller, NodeId leader_id, ui
   add_request(caller, leader_id, {}, batch.SerializeAsString());
 }
 
+void SessionBatcher::add_silence_change(Environment& caller, NodeId leader_id,
+                                        const pb::SilenceChange& change) {
+  add_request(caller, leader_id, {},
+              serialize_request(pb::SessionRequestBatch::kSilenceChangesFieldNumber, change));
+}
+
 void SessionBatcher::add_command(Environment& caller, NodeId leader_id, Instant tick_deadline,
                                  const pb::SubmitCommand& command) {
   add_request(caller, leader_id, tick_deadline,

@@ -39,6 +39,7 @@ class SessionBatcher {
   /// These leave with the next flush(), and take the waiting commands along.
   void add_open(Environment& caller, NodeId leader_id, const pb::OpenSession& open);
   void add_closed_handle(Environment& caller, NodeId leader_id, uint64_t handle);
+  void add_silence_change(Environment& caller, NodeId leader_id, const pb::SilenceChange& change);
   /// `tick_deadline` is any deadline of the command's partition on the leader's clock.
   void add_command(Environment& caller, NodeId leader_id, Instant tick_deadline,
                    const pb::SubmitCommand& command);

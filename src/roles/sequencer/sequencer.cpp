@@ -217,6 +217,11 @@ class Sequencer::Implementation final : private StateMachineProvider,
         connections.remove(*connection);
       }
     }
+    for (const pb::SilenceChange& change : session_requests_.silence_changes()) {
+      if (SessionConnection* connection = connections.find(gateway_id, change.handle())) {
+        connection->is_silent = change.is_silent();
+      }
+    }
   }
 
   Result<void> open_session(NodeId gateway_id, const pb::OpenSession& request) {

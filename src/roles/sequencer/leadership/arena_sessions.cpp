@@ -194,6 +194,9 @@ void ArenaSessions::confirm_connection(SessionConnection& connection,
   opened.set_log_generation(context_.get_generation().value);
   opened.set_participant_id(connection.participant_id.value);
   opened.set_tick(get_committed_tick(arena_).value);
+  // Only add_round_absences() uses them. A teacher's start_round may be what ends their silence.
+  opened.set_needs_silence_changes(!connection.is_teacher &&
+                                   arena_.properties().engine_version() >= 5);
   const Instant now = context_.node.environment.get_time();
   connection.opened_at = connection.twin != nullptr ? connection.twin->opened_at : now;
   opened.set_tick_deadline_ns(to_nanoseconds(context_.get_next_deadline(now, now)));
@@ -274,6 +277,17 @@ bool ArenaSessions::is_connected(ParticipantId participant_id) const {
   return std::any_of(connections_.lower_bound({participant_id, SessionId{}}),
                      connections_.upper_bound({participant_id, SessionId{UINT64_MAX}}),
                      [](const auto& entry) { return !entry.second->admission_error; });
+}
+
+bool ArenaSessions::is_responsive(ParticipantId participant_id) const {
+  return std::any_of(connections_.lower_bound({participant_id, SessionId{}}),
+                     connections_.upper_bound({participant_id, SessionId{UINT64_MAX}}),
+                     [](const auto& entry) {
+                       const SessionConnection& connection = *entry.second;
+                       return !connection.admission_error &&
+                              (!connection.is_silent ||
+                               (connection.twin != nullptr && !connection.twin->is_silent));
+                     });
 }
 
 Result<void> ArenaSessions::check_link_capacity(uint64_t link_id) const {

@@ -52,6 +52,8 @@ class ArenaSessions {
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] size_t count_sessions(ParticipantId participant_id) const;
   [[nodiscard]] bool is_connected(ParticipantId participant_id) const;
+  /// Like is_connected(), but ignores silent connections, which stay open for a minute.
+  [[nodiscard]] bool is_responsive(ParticipantId participant_id) const;
   /// Fails with kLimitExceeded if the link's participant_limit of participants are connected.
   [[nodiscard]] Result<void> check_link_capacity(uint64_t link_id) const;
   /// No session's teacher command is saved for a later tick.

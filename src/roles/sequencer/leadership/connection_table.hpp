@@ -37,6 +37,8 @@ struct SessionConnection {
   std::optional<Error> admission_error;
   /// True once SessionOpened is sent.
   bool is_open = false;
+  /// From the latest SilenceChange.
+  bool is_silent = false;
   /// When the first SessionOpened of the epoch was sent.
   Instant opened_at;
   /// The highest sequence number received or saved.

@@ -16,7 +16,7 @@ std::string add_round_absences(const LeaderContext& context, const pb::ArenaReco
   world::StartRoundCommand command;
   std::vector<world::ParticipantRange>& ranges = command.absent_participants;
   for (ParticipantId id{1}; std::cmp_less_equal(id.value, arena.participants_size()); ++id.value) {
-    if (sessions != nullptr && sessions->is_connected(id)) {
+    if (sessions != nullptr && sessions->is_responsive(id)) {
       if (arena.participants(static_cast<int>(id.value - 1)).is_teacher() &&
           command.teacher_ids.size() < world::StartRoundCommand::kTeacherCountMax) {
         command.teacher_ids.push_back(id);

@@ -111,6 +111,29 @@ TEST_F(CommandRelayTest, RelaysOutcomesUnderTheIdentityOfTheToken) {
   EXPECT_THAT(sequencer.session_requests.closed_handles(), ElementsAre(open.handle()));
 }
 
+TEST_F(CommandRelayTest, ReportsALongSilenceAndItsEndButNoIdlenessOrBriefStall) {
+  TestClient& student = open_session(student_token);
+  open_session(sign_token(Role::kTeacher, kArena, "tom"));
+  const auto& changes = sequencer.session_requests.silence_changes();
+  const auto pause_machine = [&](SimulatedMachine& machine, Duration duration) {
+    machine.set_paused(true);
+    simulation.run_for(duration);
+    machine.set_paused(false);
+    simulation.run_for(1s);
+  };
+  simulation.run_for(30s);
+  pause_machine(client_machine, 3500ms);
+  EXPECT_THAT(changes, IsEmpty());
+
+  pause_machine(client_machine, 5500ms);
+  ASSERT_EQ(changes.size(), 2);
+  EXPECT_EQ(changes[0].handle(), sequencer.session_requests.opens(0).handle());
+  EXPECT_TRUE(changes[0].is_silent());
+  EXPECT_FALSE(changes[1].is_silent());
+  student.submit_command(1, valid_payload);
+  EXPECT_THAT(collect_events(student), ElementsAre("saved 1 in 10001 at 101"));
+}
+
 TEST_F(CommandRelayTest, OnlyTeachersMaySendTeacherCommands) {
   using namespace world;
   const physics::BodyDefinition body{.shape = {.half_extents = {.x = physics::to_fixed(0.2)}}};

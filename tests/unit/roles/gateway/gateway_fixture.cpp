@@ -27,6 +27,7 @@ pb::SessionResponseBatch serve_session_requests(const pb::SessionRequestBatch& r
     pb::SessionOpened& opened = *responses.add_opened();
     opened.set_handle(open.handle());
     opened.set_participant_id(7);
+    opened.set_needs_silence_changes(!open.is_teacher());
     if (open.first_unresolved_sequence() != 0) {
       opened.add_saved_commands()->set_sequence(open.first_unresolved_sequence());
     }
