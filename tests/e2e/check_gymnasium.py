@@ -23,6 +23,18 @@ environment.reset()
 with unittest.TestCase().assertRaisesRegex(ValueError, "NaN"):
     environment.step([math.nan, 0, 0])
 
+team_rule = {
+    "when": "clock",
+    "time_s": 0.5,
+    "actions": [{"type": "add", "team": "Red", "value": 3}],
+}
+teams = [{"name": "Red", "color": "#ff0000"}, {"name": "Blue", "color": "#0000ff"}]
+scene = {"kind": "empty", "match": {"teams": teams, "rules": [team_rule]}}
+environment = gymnasium.make("tickarena/Rover-v0", scene=scene)
+environment.reset(seed=1)
+rewards = [environment.step([0, 0])[1] for _ in range(20)]
+assert sum(rewards) == 3, rewards
+
 environment = gymnasium.make("tickarena/Rover-v0", scene={"kind": "line_following"}, speed_max=1.5)
 observation, _ = environment.reset(seed=1)
 total_reward, is_done = 0.0, False

@@ -62,3 +62,4 @@ The client core and the SDKs.
 - [A pause made a program skip a movement](bug-wait-counts-paused-ticks.md)
 - [A wait for ticks blocked after a forced recovery](bug-wait-for-tick-after-rewind.md)
 - [Wheel speeds lapsed in a slow sensor loop](bug-wheel-speeds-lapse.md)
+- [Gymnasium gave no reward for a goal, and Python measured a range at NaN](bug-team-reward-and-nan-range.md)

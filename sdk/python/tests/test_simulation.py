@@ -73,6 +73,9 @@ class SimulationTest(unittest.TestCase):
         robot = Robot(Simulation(EMPTY_SCENE))
         self.assertRaisesRegex(TickarenaError, "speed=11", robot.drive_distance, 1, 11)
         self.assertRaisesRegex(TickarenaError, "sensor=1", robot.read_floor_color)
+        self.assertRaisesRegex(TickarenaError, "angle=nan", robot.measure_distance, float("nan"))
+        with self.assertRaisesRegex(TickarenaError, "range_max=nan"):
+            Simulation(EMPTY_SCENE).measure_range(0, float("nan"))
 
     def test_wheel_speeds_last_through_a_wait_and_a_polling_loop(self):
         robot = Robot(Simulation(EMPTY_SCENE))

@@ -1,5 +1,6 @@
 """The queries and commands that both clients and a simulation share."""
 
+import math
 import time
 from abc import abstractmethod
 from collections.abc import Callable, Sequence
@@ -95,6 +96,9 @@ class Participant(WorldView, Generic[_Outcome]):
 
     def measure_range(self, angle: float = 0, range_max: float = 100) -> float:
         """Returns the distance from the rover's center to a body at `angle` from its heading."""
+        for name, value in (("angle", angle), ("range_max", range_max)):
+            if math.isnan(value):
+                raise TickarenaError("invalid_argument", f"{name}={value} must be a number")
 
         def read_range() -> float:
             if not (rover := self.get_rover()):

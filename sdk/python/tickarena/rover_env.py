@@ -15,7 +15,7 @@ _OBSERVATION_MAX = 1000
 
 
 class RoverEnv(gymnasium.Env):  # type: ignore[misc]
-    """One rover in a scene. The reward is the change of its score in the scene's match.
+    """One rover in a scene. The reward is the change of its score, or its team's if it has one.
 
     Action, from -1 to 1: left and right wheel speed as fractions of `speed_max`; with a gripper,
     a third value that closes it if positive. Observation: x, y, the heading's cosine and sine,
@@ -91,7 +91,11 @@ class RoverEnv(gymnasium.Env):  # type: ignore[misc]
             return {"score": 0, "is_done": False}
         player = next(entry for entry in scoreboard["players"] if not entry["is_inherited"])
         is_done = scoreboard["phase"] != "running" or player["status"] != "playing"
-        return {**player, "is_done": is_done}
+        # A team's score includes those of its players.
+        scorer = next(
+            (team for team in scoreboard["teams"] if team["name"] == player["team"]), player
+        )
+        return {**player, "score": scorer["score"], "is_done": is_done}
 
     def _read_observation(self) -> Any:
         # The last observation remains if the rover has left the world.
