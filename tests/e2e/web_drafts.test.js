@@ -125,6 +125,8 @@ test("the next student at a tab is asked for a name, and a reload asks nobody", 
   assert.equal(await getName(), "Bob");
   await page.goto("about:blank");
   await page.goto(student);
+  await page.getByLabel("Your name").waitFor();
+  await page.reload();
   await clickButton(page, "Continue as Bob");
   await clickButton(page, "Not you?");
   await enterName(page, "Cy");

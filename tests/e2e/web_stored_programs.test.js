@@ -224,3 +224,101 @@ test("the API keeps students apart, and refuses what exceeds its limits", async 
   );
   assert.equal((await ada.getProgram(links.id, id)).source, "");
 });
+
+test("a later page reports the program and the keys of a round that had no gateway", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "collect", match: { countdown_s: 0 } });
+  const teacher = await joinArena(links.teacher);
+  t.after(() => teacher.close());
+  const link = `${links.student}&name=Ada`;
+  const page = await openOnNewDevice(t, link);
+  await getEditor(page).waitFor();
+  await page.route(/\/(programs|inputs)/, (route) => route.abort());
+  await waitUntil(async () => (await teacher.startRound()).status === "applied");
+  await page.waitForFunction(() => arena.getScoreboard().phase === "running");
+  await page.locator("#code-toggle").focus();
+  await page.keyboard.press("ArrowUp");
+  await runProgram(page, "// ran", "Finished.");
+  await getEditor(page).fill("// edited later");
+  await teacher.endRound();
+  await page.goto("about:blank");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.goto(link);
+  await clickButton(page, "Code");
+  const { programs } = await waitUntil(async () => {
+    const results = await fixture.cluster.api.getResults(links.id, undefined, { hasInputs: true });
+    const [player] = results.rounds[0].players;
+    return player.usesKeys && player.programs.length > 0 && player;
+  });
+  assert.deepEqual(
+    programs.map(({ version }) => version),
+    [1],
+  );
+  await waitForText(page, "JavaScript: version 2 saved");
+  assert.deepEqual(await readVersions(links), [["// ran", "// edited later"]]);
+});
+
+test("a teacher link lists the programs of its earlier tabs, and edits a copy", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  for (const [link, source] of [
+    [`${links.student}&name=Lee`, "// student"],
+    [`${links.teacher}&name=Kim`, "// colleague"],
+    [`${links.teacher}&name=Lee`, "// lesson"],
+  ]) {
+    const tab = await openOnNewDevice(t, link);
+    await runProgram(tab, source, "JavaScript: version 1 saved");
+    await tab.close();
+  }
+  const page = await openOnNewDevice(t, `${links.teacher}&name=Lee`);
+  await clickButton(page, "Programs…");
+  await clickButton(page, "View");
+  assert.equal(await page.locator("#programs-dialog li").count(), 1);
+  await clickButton(page, "Edit");
+  await waitForText(page, "JavaScript: version 1 saved");
+  assert.deepEqual((await readVersions(links)).slice(2), [["// lesson"], ["// lesson"]]);
+});
+
+/** Returns the page of a student whose only stored program has `blocks`. */
+async function openBlocks(t, links, blocks) {
+  const arena = await joinArena(links.student, { name: "Ada", storesIdentity: false });
+  t.after(() => arena.close());
+  const api = new Api({ baseUrl: arena.baseUrl, token: arena.identityToken });
+  const source = JSON.stringify({ blocks: { blocks } });
+  await api.createProgram(links.id, { name: "Stored", language: "blocks", source });
+  const page = await openOnNewDevice(t, `${arena.baseUrl}/#token=${arena.identityToken}&name=Ada`);
+  await page.locator(`#editor .${blocks[0].type}`).first().waitFor();
+  return page;
+}
+
+test("an error in an else-if condition marks its if, and no block of an earlier branch", async (t) => {
+  const makeNumber = (value) => ({ shadow: { type: "math_number", fields: { NUM: value } } });
+  const inputs = {
+    IF0: { block: { type: "logic_boolean", fields: { BOOL: "FALSE" } } },
+    DO0: { block: { type: "robot_drive_distance", inputs: { F2: makeNumber(1) } } },
+    IF1: { block: { type: "robot_sees_color", inputs: { F1: makeNumber(5) } } },
+  };
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const page = await openBlocks(t, links, [
+    { type: "controls_if", extraState: { elseIfCount: 1 }, inputs },
+  ]);
+  await clickButton(page, "Run");
+  await page.locator(".controls_if > .blocklyWarningIcon").waitFor();
+});
+
+test("an edit is undone if the blocks would not open again", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  // Its copy doubles the cost of 1,600. A collapsed block has the shortest rendering time.
+  const page = await openBlocks(t, links, [
+    { type: "lists_create_with", x: 20, y: 20, collapsed: true, extraState: { itemCount: 1600 } },
+  ]);
+  const blocks = page.locator("#editor .blocklySvg .lists_create_with");
+  await blocks.click({ button: "right" });
+  await page.getByRole("menuitem", { name: "Duplicate" }).click();
+  await waitForText(page, "the program would have too many blocks");
+  await clickButton(page, "Run");
+  await waitForText(page, "Finished.");
+  assert.equal(await blocks.count(), 1);
+  await page.reload();
+  await clickButton(page, "Code");
+  await blocks.waitFor();
+  assert.equal((await readVersions(links))[0].length, 1);
+});

@@ -119,10 +119,11 @@ export async function joinWithStoredIdentity(link: PageLink, arenaId: number): P
   const isStudent = link.role === "student";
   const needsName = isStudent && !link.name;
   const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  let identity =
-    needsName && navigation.type === "navigate"
-      ? undefined
-      : readJsonItem<Identity>("sessionStorage", tabKey);
+  if (needsName && navigation.type === "navigate") {
+    // A reload at the name form must not find the previous student either.
+    writeItem("sessionStorage", tabKey, "");
+  }
+  let identity = readJsonItem<Identity>("sessionStorage", tabKey);
   identity ??= needsName ? undefined : { name: link.name };
   for (let problem: string | undefined; ; identity = undefined) {
     if (!identity) {

@@ -20,7 +20,7 @@ export async function showPrograms(
   await showProgramsDialog({
     api,
     arenaId,
-    participantId,
+    participantIds: [participantId],
     title: `Programs of ${name}`,
     selection,
   });

@@ -44,3 +44,6 @@ The web app and its code panel.
 - [A teacher's second browser created another student link](bug-second-browser-creates-link.md)
 - [On a slow connection, the editor opened JavaScript instead of the student's program](bug-slow-list-opens-wrong-language.md)
 - [Small windows hid results, and lists lost clicks](bug-small-windows-and-lost-clicks.md)
+- [A reload at the name form continued as the previous student](bug-reload-at-name-form.md)
+- [Results omitted a program if its page was left during an outage](bug-reports-lost-with-page.md)
+- [Saved programs that did not open again, and a wrong error mark](bug-unreachable-programs.md)

@@ -2,6 +2,7 @@ import "blockly/blocks";
 import * as Blockly from "blockly/core";
 import { javascriptGenerator, Order } from "blockly/javascript";
 import * as messages from "blockly/msg/en";
+import { showToast } from "../dom";
 import type { Editor, EditorOptions } from "./editor";
 import { TOOLBOX } from "./robot_blocks";
 
@@ -68,6 +69,14 @@ function parseBlocks(source: string): object {
   }) as object;
 }
 
+function isLoadable(source: string): boolean {
+  try {
+    return Boolean(parseBlocks(source));
+  } catch {
+    return false;
+  }
+}
+
 /** The source is Blockly's JSON, without the ids of blocks, which would not compress. */
 export function createBlockEditor({ parent, source, onChange }: EditorOptions): Editor {
   const workspace = Blockly.inject(parent, {
@@ -114,7 +123,13 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
   };
   const getSource = () => {
     const blocks = workspace.isDragging() ? serializedBlocks : serializeBlocks();
-    if (blocks !== serializedBlocks) {
+    if (blocks !== serializedBlocks && !isLoadable(blocks)) {
+      // Such a draft would be saved, and then never open again.
+      Blockly.serialization.workspaces.load(JSON.parse(serializedBlocks) as object, workspace);
+      serializedBlocks = serializeBlocks();
+      workspace.clearUndo();
+      showToast("The last change was undone, because the program would have too many blocks.");
+    } else if (blocks !== serializedBlocks) {
       currentSource = serializedBlocks = blocks;
       onChange?.(currentSource);
     }
@@ -152,8 +167,11 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
       return programLines.join("\n");
     },
     markError(lineNumber, text) {
+      // An "else if" follows the id lines of the previous branch, which are indented further.
+      const getIndentation = (line = "") => line.search(/\S|$/);
       const idLine = programLines
         .slice(0, lineNumber)
+        .filter((line) => getIndentation(line) <= getIndentation(programLines[lineNumber - 1]))
         .map((line) => line.trim())
         .filter((line) => line.startsWith(BLOCK_ID_PREFIX))
         .at(-1);

@@ -1,4 +1,4 @@
-import { Api, type Arena, type ProgramLanguage } from "tickarena";
+import { Api, type Arena, type ProgramLanguage, readTokenClaims } from "tickarena";
 import { copyLink } from "../clipboard";
 import { createButton, setMenuAction } from "../controls";
 import { createElement, getElement, showToast } from "../dom";
@@ -50,6 +50,9 @@ class CodePanel {
     const api = new Api({ baseUrl: arena.baseUrl, token: arena.identityToken });
     this.sync = new ProgramSync(api, arena, this.drafts, (name) =>
       showToast(`Another tab or device has saved other text, so yours is now “${name}”.`),
+    );
+    options.inputReporter?.resumeProgramReports(({ language, source }) =>
+      this.sync.prepareSave(language, source),
     );
     this.draftEditor = new DraftEditor(arena, this.drafts, this.sync, () => this.runProgram());
   }
@@ -133,6 +136,11 @@ class CodePanel {
   }
 
   private loadExample(): void {
+    this.replaceSource(this.exampleSelect.value);
+    this.exampleSelect.value = "";
+  }
+
+  private replaceSource(source: string): void {
     const { editor, language } = this.draftEditor;
     const isExample = this.listExamples(language).some(([, text]) => text === editor.getSource());
     if (isExample || confirm("Replace your program?")) {
@@ -140,9 +148,8 @@ class CodePanel {
         // The replaced text remains as an earlier version.
         this.draftEditor.saveVersion();
       }
-      editor.setSource(this.exampleSelect.value);
+      editor.setSource(source);
     }
-    this.exampleSelect.value = "";
   }
 
   private runProgram(): void {
@@ -153,7 +160,8 @@ class CodePanel {
       () => void practice?.reset(),
     );
     getElement("program-output").replaceChildren();
-    const saveProgram = this.draftEditor.saveVersion();
+    const save = this.draftEditor.saveVersion();
+    const text = { language, source: this.drafts.readSource(language) ?? "" };
     this.stopButton.disabled = false;
     const showLine = (line: OutputLine) => {
       const { level, text, lineNumber } = line;
@@ -176,10 +184,23 @@ class CodePanel {
       practiceClock,
     );
     this.run = run;
-    inputReporter?.setProgram(saveProgram);
+    inputReporter?.setProgram({ text, save });
   }
 
-  private showPrograms(): Promise<void> {
+  /** No browser stores the identity of a teacher link, so each of its tabs is a new participant. */
+  private async listOwnParticipantIds(): Promise<number[]> {
+    const { id: arenaId, participantId, identityToken, role } = this.arena;
+    const { linkId } = readTokenClaims(identityToken);
+    if (role !== "teacher" || !linkId) {
+      return [participantId];
+    }
+    const { participants } = await this.sync.api.getRoster(arenaId);
+    const name = participants.find(({ id }) => id === participantId)?.name;
+    const entries = participants.filter((entry) => entry.linkId === linkId && entry.name === name);
+    return [participantId, ...entries.map(({ id }) => id)];
+  }
+
+  private async showPrograms(): Promise<void> {
     const { arena, draftEditor } = this;
     const saveCopy = async () => {
       const name = prompt("Name of the new program");
@@ -193,11 +214,17 @@ class CodePanel {
     return showProgramsDialog({
       api: this.sync.api,
       arenaId: arena.id,
-      participantId: arena.participantId,
+      participantIds: await this.listOwnParticipantIds(),
       title: "My programs",
       onOpen: async (program) => {
-        await draftEditor.openProgram(program);
+        const isOwn = program.participantId === arena.participantId;
+        if (isOwn) {
+          await draftEditor.openProgram(program);
+        }
         await this.selectLanguage(program.language);
+        if (!isOwn) {
+          this.replaceSource(program.source);
+        }
       },
       onDelete: () => void draftEditor.syncDrafts(),
       actions: {

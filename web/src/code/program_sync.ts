@@ -85,11 +85,13 @@ export class ProgramSync {
   }
 
   /**
-   * Makes the draft's present text a version, also if it is replaced before the servers answer.
+   * Makes `source` a version of the draft, also if it is replaced before the servers answer.
    * Returns a function that syncs the draft unless that version exists, and returns the version.
    */
-  prepareSave(language: ProgramLanguage): () => Promise<DraftOrigin> {
-    const source = this.drafts.readSource(language) ?? "";
+  prepareSave(
+    language: ProgramLanguage,
+    source = this.drafts.readSource(language) ?? "",
+  ): () => Promise<DraftOrigin> {
     const key = `${language}:${source}`;
     this.requestedVersions.set(key, undefined);
     this.addPendingSource(language, source);

@@ -10,7 +10,7 @@ const FILE_EXTENSIONS = { javascript: "js", python: "py", blocks: "json" };
 export interface ProgramsDialogOptions {
   api: Api;
   arenaId: number;
-  participantId: number;
+  participantIds: number[];
   title: string;
   /** The program to show at first. */
   selection?: { id: number; version: number };
@@ -21,9 +21,9 @@ export interface ProgramsDialogOptions {
   actions?: Record<string, () => Promise<void>>;
 }
 
-/** Lists one participant's programs, and shows any of their versions. */
+/** Lists one user's programs, and shows any of their versions. */
 export async function showProgramsDialog(options: ProgramsDialogOptions): Promise<void> {
-  const { api, arenaId, participantId, selection, onOpen } = options;
+  const { api, arenaId, participantIds, selection, onOpen } = options;
   const list = createElement("ul", { className: "list" });
   Object.assign(list.dataset, { state: "current", empty: "No programs yet." });
   const toolbar = createElement("div", { className: "row", hidden: true });
@@ -74,8 +74,8 @@ export async function showProgramsDialog(options: ProgramsDialogOptions): Promis
     editor = createEditor({ parent: preview, source: program.source });
   };
   const refreshList = async () => {
-    const programs = (await api.listPrograms(arenaId)).filter(
-      (program) => program.participantId === participantId,
+    const programs = (await api.listPrograms(arenaId)).filter((program) =>
+      participantIds.includes(program.participantId),
     );
     const rows = programs.map(({ id, name, language, version, savedAt }) => {
       const deleteProgram = async () => {
