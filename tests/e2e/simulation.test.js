@@ -165,6 +165,18 @@ test("a sensor read renews the wheel speeds", async () => {
   assert.ok(Math.abs((await robot.getX()) - 4.05) < 0.05);
 });
 
+test("wheel speeds last until a scheduled drive", async () => {
+  for (let tickCount = 90; tickCount < 105; tickCount++) {
+    const simulation = await createSimulation(EMPTY_SCENE);
+    const robot = new Robot(simulation);
+    await robot.setWheelSpeeds(1, 1);
+    void simulation.drive({ left: 0, right: 0, tick: simulation.tickInfo.tick + tickCount });
+    await robot.waitSeconds(3);
+    const x = await robot.getX();
+    assert.ok(Math.abs(x - (tickCount + 2) / 60) < 0.05, `tickCount=${tickCount} x=${x}`);
+  }
+});
+
 test("short waits add up", async () => {
   for (const count of [400, 200, 80]) {
     const simulation = await createSimulation(EMPTY_SCENE);

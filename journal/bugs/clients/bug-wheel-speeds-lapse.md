@@ -12,7 +12,7 @@ Tests: sdk/python/tests/test_simulation.py and tests/e2e/simulation.test.js.
 **Cause.** Only the methods of `Robot` renewed the drive, and each wait was rounded to whole steps by itself.
 
 **Fix.** The C++ core renews the drive until the rover's next drive or move, so neither SDK has that logic. A tick listener was not built: Python has none, and it would keep a program in the page
-from finishing. The page ends the renewal with the program. A wait's rounding error counts toward the next wait.
+from finishing. The page ends the renewal with the program. A scheduled drive ends it 24 ticks before its tick; an independent test showed that its submission is too early. A wait's rounding error counts toward the next wait.
 
 **Cost.** The rover of an idle program keeps driving while its client is open, as in a notebook. Steering by keys now ends the program's wheel speeds.
 

@@ -85,7 +85,9 @@ export class Simulation extends Arena {
   }
 
   override async waitForTick(tickCount = 1): Promise<TickInfo> {
-    return this.options.stepsOnWait ? this.step(tickCount) : waitForTickEvents(this, tickCount);
+    return this.options.stepsOnWait
+      ? this.step(tickCount)
+      : waitForTickEvents(this, tickCount, this.status === "closed");
   }
 
   override async waitForInputDeadline(): Promise<void> {

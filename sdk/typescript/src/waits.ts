@@ -9,7 +9,6 @@ interface TickSource {
 }
 
 interface TickEventSource {
-  readonly status: string;
   readonly tickInfo: TickInfo;
   on(name: "tick" | "close", listener: () => void): () => void;
 }
@@ -31,12 +30,16 @@ export function checkEventName(name: string): void {
 }
 
 /** Resolves within the event of the last of `tickCount` ticks. Unlike Arena, it reads no clock. */
-export function waitForTickEvents(source: TickEventSource, tickCount: number): Promise<TickInfo> {
+export function waitForTickEvents(
+  source: TickEventSource,
+  tickCount: number,
+  isClosed: boolean,
+): Promise<TickInfo> {
   checkNumber("tickCount", tickCount);
   let [previousTick, remainingCount] = [source.tickInfo.tick, tickCount];
   return new Promise((resolve, reject) => {
     const rejectWait = () => reject(new TickarenaError("unavailable", "the client is closed"));
-    if (source.status === "closed") {
+    if (isClosed) {
       return rejectWait();
     }
     const removeCloseListener = source.on("close", rejectWait);

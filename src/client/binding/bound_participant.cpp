@@ -1,5 +1,6 @@
 #include "client/binding/bound_participant.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <tuple>
 
@@ -10,6 +11,8 @@ namespace tickarena::binding {
 namespace {
 
 constexpr uint64_t kRenewalIntervalStepCount = 15;
+/// A later renewal could follow a scheduled drive. The last one of a Robot still lasts until then.
+constexpr uint64_t kRenewalMarginTicks = 24;
 
 /// A motion needs only the pose and the velocity.
 protocol::SensorSettings make_motion_sensor() {
@@ -65,8 +68,13 @@ Result<void> BoundParticipant::start_command(Instant now, std::string_view text,
     if (drive->body_id == world::kOwnRover ||
         (view != nullptr && drive->body_id == find_rover(*view))) {
       end_motion("interrupted");
-      repeated_drive_ = is_repeated_drive(text) ? std::optional(*drive) : std::nullopt;
-      repeated_step_count_ = view != nullptr ? view->get_step_count() : 0;
+      if (target_tick != 0) {
+        repetition_end_tick_ = std::min(repetition_end_tick_, static_cast<uint64_t>(target_tick));
+      } else {
+        repeated_drive_ = is_repeated_drive(text) ? std::optional(*drive) : std::nullopt;
+        repeated_step_count_ = view != nullptr ? view->get_step_count() : 0;
+        repetition_end_tick_ = UINT64_MAX;
+      }
     }
   }
   return send_command(now, last_host_id_, *command, Tick{static_cast<uint64_t>(target_tick)});
@@ -104,6 +112,10 @@ void BoundParticipant::add_motion_view() {
 
 void BoundParticipant::renew_drive(Instant now) {
   const view::View* view = repeated_drive_ ? find_view() : nullptr;
+  if (view != nullptr &&
+      view->get_header().tick.value + kRenewalMarginTicks >= repetition_end_tick_) {
+    end_repetition();
+  }
   // A count that a new log generation has taken back is due as well.
   if (repeated_drive_ && view != nullptr &&
       view->get_step_count() - repeated_step_count_ >= kRenewalIntervalStepCount) {

@@ -77,6 +77,8 @@ class BoundParticipant : public Handle {
   std::optional<world::DriveCommand> repeated_drive_;
   /// The view's step count when that was last sent.
   uint64_t repeated_step_count_ = 0;
+  /// Of the earliest drive that has been scheduled since the repetition began.
+  uint64_t repetition_end_tick_ = UINT64_MAX;
 };
 
 }  // namespace tickarena::binding

@@ -75,7 +75,6 @@ interface SharedState {
 
 /** The SDK's Arena as a program sees it: queries read a copy of the view, and the page sends commands. */
 export class ProgramArena extends WorldView {
-  declare readonly status: ArenaFields["status"];
   declare readonly stepCount: number;
   declare readonly tickInfo: TickInfo;
   private isClosed = false;
@@ -170,7 +169,7 @@ export class ProgramArena extends WorldView {
   }
 
   waitForTick(tickCount = 1): Promise<TickInfo> {
-    return waitForTickEvents(this, tickCount);
+    return waitForTickEvents(this, tickCount, this.isClosed);
   }
 
   waitForSteps(stepCount = 1): Promise<TickInfo> {
