@@ -23,7 +23,7 @@ the controller's side, and a repetition succeeds once they are reached. The revo
 **The first design was wrong in two ways.** It counted a sequencer that had the revocation only in memory. It also confirmed one that all gateways and routers had. But those store nothing, so
 one that restarts beyond the split takes that side's state, and the controller drops a silent one from its map after an hour. A file on each gateway would not help against a new one.
 
-**Cost.** Dead nodes look like a far side. While a partition has lost its majority, or no leader has reported its members, revocations take effect but get 504. Each sequencer
+**Cost.** Dead nodes look like a far side. While a partition has lost its majority, or their disks are full, or no leader has reported its members, revocations take effect but get 504. Each sequencer
 writes and syncs one file per change, at most ten times a second and not on the log's thread. A sequencer of 0.4.0 stores nothing, and confirms as it did.
 
 **What remains, and why.** After a 504, the far side serves the subject until the split ends or an operator stops those nodes. By the argument above, only a side that stops serving without the

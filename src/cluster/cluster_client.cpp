@@ -133,6 +133,7 @@ void ClusterClient::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/)
   }
   map_sender_.handle_disconnection(node_id);
   map_offers_.remove_offer(node_id);
+  unmerged_offers_.erase(node_id);
   for (auto& [partition_id, leader] : leaders_) {
     if (leader.node_id == node_id) {
       leader.node_id.reset();
@@ -152,7 +153,7 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
     greeting_sender_ids_.insert(node_id);
     receive_greeting(node_id, parsed);
   } else if (parsed.has_map_offer()) {
-    receive_offer(node_id, parsed.map_offer());
+    receive_offer(node_id, std::move(parsed));
   } else if (parsed.has_map_request() && description_.role() == pb::NODE_ROLE_SEQUENCER) {
     map_sender_.answer_map_request(node_id);
   } else if (parsed.has_map() && parsed.base_sequence() != 0) {
@@ -184,6 +185,7 @@ Instant ClusterClient::poll() {
   const Instant now = environment_.get_time();
   if (history_id_ != get_history_id()) {
     history_id_ = get_history_id();
+    merge_offers();
     broadcast(make_greeting());
   }
   if (now >= next_report_time_) {

@@ -208,7 +208,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Makes a delta in `message` a whole map, unless it applies to `map_`.
   [[nodiscard]] Result<void> decode_map(NodeId sender_id, pb::ClusterMessage& message);
   void receive_map(NodeId sender_id, pb::ClusterMap&& map);
-  void receive_offer(NodeId sender_id, const pb::MapOffer& offer);
+  void receive_offer(NodeId sender_id, pb::ClusterMessage&& message);
+  /// Applies the revocations and key states of the offers that are of this node's history.
+  void merge_offers();
   void install_map(NodeId sender_id, pb::ClusterMap&& map);
   void install_delta(pb::ClusterMap&& delta);
   void handle_map_change();
@@ -236,6 +238,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   std::map<NodeId, pb::ClusterMap> delta_bases_;
   MapSender map_sender_{network_, map_};
   MapOffers map_offers_{map_};
+  /// The last offer of each link while this node has no history. The sender's may be a foreign one.
+  std::map<NodeId, pb::ClusterMessage> unmerged_offers_;
   ControllerHostList hosts_;
   LinkPlanner links_;
   /// The newest map of an announced leader whose maps precede `map_`, while it is being confirmed.

@@ -80,13 +80,25 @@ void ClusterClient::receive_map(NodeId sender_id, pb::ClusterMap&& map) {
   }
 }
 
-void ClusterClient::receive_offer(NodeId sender_id, const pb::MapOffer& offer) {
-  map_offers_.add_offer(sender_id, offer, environment_.get_time());
-  if (description_.role() == pb::NODE_ROLE_SEQUENCER) {
-    map_sender_.forward_offer(offer);
-  }
-  for (ClusterObserver* observer : observers_) {
-    observer->on_map_offered(offer);
+void ClusterClient::receive_offer(NodeId sender_id, pb::ClusterMessage&& message) {
+  map_offers_.add_offer(sender_id, message.map_offer(), environment_.get_time());
+  unmerged_offers_[sender_id] = std::move(message);
+  merge_offers();
+}
+
+void ClusterClient::merge_offers() {
+  const ClusterHistoryId history_id = get_history_id();
+  for (auto& [sender_id, message] : std::exchange(unmerged_offers_, {})) {
+    if (message.cluster_history_id() != history_id.value) {
+      unmerged_offers_[sender_id] = std::move(message);
+      continue;
+    }
+    if (description_.role() == pb::NODE_ROLE_SEQUENCER) {
+      map_sender_.forward_offer(message.map_offer(), history_id);
+    }
+    for (ClusterObserver* observer : observers_) {
+      observer->on_map_offered(message.map_offer());
+    }
   }
 }
 
@@ -121,6 +133,8 @@ void ClusterClient::install_delta(pb::ClusterMap&& delta) {
 }
 
 void ClusterClient::handle_map_change() {
+  // The first map may have given this node its history.
+  merge_offers();
   map_time_ = environment_.get_time();
   can_omit_report_ &= !map_.requests_reports();
   raise_version(map_.cluster_version());

@@ -75,10 +75,11 @@ void MapSender::load_access_state(const pb::MapOffer& offer, ClusterHistoryId hi
   is_map_outdated_ = access_state_.merge(offer.revocations(), offer.keys());
 }
 
-void MapSender::forward_offer(const pb::MapOffer& offer) {
+void MapSender::forward_offer(const pb::MapOffer& offer, ClusterHistoryId history_id) {
   if (!access_state_.merge(offer.revocations(), offer.keys())) {
     return;
   }
+  history_id_ = history_id;
   is_map_outdated_ = true;
   encoded_offer_.clear();
   // This node's map is too old to show which nodes the controller does not reach.

@@ -34,7 +34,7 @@ class MapSender {
   /// tokens and using outdated placements.
   void forward_map();
   /// Passes on the revocations and key states of another sequencer's `offer` if they are news.
-  void forward_offer(const pb::MapOffer& offer);
+  void forward_offer(const pb::MapOffer& offer, ClusterHistoryId history_id);
   /// Call it before the first link opens, with what an earlier process of this node has stored.
   void load_access_state(const pb::MapOffer& offer, ClusterHistoryId history_id);
   [[nodiscard]] const AccessState& get_access_state() const { return access_state_; }
@@ -57,7 +57,7 @@ class MapSender {
   AccessState access_state_;
   /// True while `access_state_` has more than `map_`.
   bool is_map_outdated_ = false;
-  /// Of `map_` or, before the first map, of the stored state.
+  /// Of `map_` or, before the first map, of `access_state_`.
   ClusterHistoryId history_id_;
   /// `map_` and its offer as messages, or empty.
   Bytes encoded_map_;

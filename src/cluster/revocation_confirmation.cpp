@@ -20,6 +20,10 @@ Result<void> check_revocation_confirmed(const pb::ClusterMap& map,
            (is_acknowledged ||
             std::pair(node->load().map_term(), node->load().map_sequence()) >= position);
   };
+  const auto is_storing = [&](uint32_t node_id) {
+    const pb::NodeEntry* node = find_map_entry(map.nodes(), node_id);
+    return node != nullptr && node->is_alive() && node->load().has_unstored_access_state();
+  };
   for (const pb::PartitionEntry& partition : map.partitions()) {
     // Only a leader reports the members, and the controller does not store them. The desired nodes
     // may be replacements for unreachable members.
@@ -42,6 +46,14 @@ Result<void> check_revocation_confirmed(const pb::ClusterMap& map,
     node_ids.insert(member_ids.begin(), member_ids.end());
     std::erase_if(node_ids, has_confirmed);
     if (2 * node_ids.size() > voter_count) {
+      if (const auto writer_id = std::ranges::find_if(node_ids, is_storing);
+          writer_id != node_ids.end()) {
+        return make_error(
+            ErrorCode::kTimeout,
+            "the change is in force, but not confirmed, because node_id={} of "
+            "partition_id={} could not write it to its disk; free space there, and repeat it",
+            *writer_id, partition.partition_id());
+      }
       return make_error(
           ErrorCode::kTimeout,
           "the change is stored, but not confirmed by the members [{}] of partition_id={}; if they "

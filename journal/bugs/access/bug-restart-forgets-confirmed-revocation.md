@@ -10,4 +10,7 @@ without the controller. That gateway then answered the revoked token with 200. A
 **Fix.** Each sequencer stores the revocations and key states, and only a majority of every partition that has stored one confirms it. After a recovery, that majority is
 counted among the remaining voters. The [design](../../revocation-in-a-split.md) has the cost.
 
-**Test.** `RestartBeyondSplit`, `SplitNetwork` and `RevocationConfirmation`.
+**A regression of the first fix,** found by an independent fault test: a sequencer on the directory of another history offered its stored state, and a node that had no history yet merged it,
+which could delete the cluster's key. Such a node now keeps the offer aside until it has that history. The same test showed that a full disk was described as a network split.
+
+**Test.** `RevocationRecovery.DirectoryOfAnotherHistoryRevokesNothing`, `RestartBeyondSplit`, `SplitNetwork` and `RevocationConfirmation`.

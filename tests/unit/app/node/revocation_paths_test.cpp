@@ -466,7 +466,9 @@ TEST_P(RestartBeyondSplit, MembersThatConfirmedARevocationBringItAlong) {
 
 TEST_P(RestartBeyondSplit, MemberThatCannotStoreARevocationDoesNotConfirmIt) {
   members_[1]->machine->get_disk().set_full(true);
-  EXPECT_EQ(revoke_subject().status, 504);
+  const HttpResponse response = revoke_subject();
+  EXPECT_EQ(response.status, 504);
+  EXPECT_THAT(response.body, testing::HasSubstr("could not write it to its disk"));
   members_[1]->machine->get_disk().set_full(false);
   EXPECT_EQ(revoke_subject().status, 201);
 }
@@ -477,6 +479,38 @@ TEST_P(SplitNetwork, UnconfirmedRevocationHoldsBeyondTheSplit) {
   revoke_subject();
   // Expected to fail: journal/revocation-in-a-split.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(list_links(token), 200), "list_links");
+}
+
+TEST(RevocationRecovery, DirectoryOfAnotherHistoryRevokesNothing) {
+  ClassroomCluster test(1, {}, 0);
+  const Nodes sequencers = test.cluster.select_nodes(NodeRole::kSequencer);
+  dst::SimulatedNode& gateway = *test.cluster.select_nodes(NodeRole::kGateway).front();
+  const std::string token = test.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+  test.simulation.run_for(5s);
+  const HttpRequest revocation{"POST", "/v1/revocations", {}, R"({"subject": "ada"})"};
+  ASSERT_EQ(test.send_request(gateway, token, revocation).status, 201);
+  for (dst::SimulatedNode& node : test.cluster.get_nodes()) {
+    node.machine->cut_power();
+  }
+  const DiskImage foreign_image = sequencers[2]->machine->get_disk().copy_image();
+  for (const dst::SimulatedNode* sequencer : sequencers) {
+    sequencer->machine->get_disk().restore_image(DiskImage{});
+  }
+  test.cluster.start_all_nodes();
+  test.simulation.run_for(10s);
+  sequencers[2]->machine->cut_power();
+  sequencers[2]->machine->get_disk().restore_image(foreign_image);
+  // The restarted gateway hears from the foreign sequencer first.
+  gateway.machine->kill_process();
+  const Nodes current_sequencers{sequencers[0], sequencers[1]};
+  test.set_blocked(current_sequencers, {&gateway});
+  test.cluster.start_all_nodes();
+  test.simulation.run_for(2s);
+  test.set_blocked(current_sequencers, {&gateway}, false);
+  test.simulation.run_for(10s);
+  const HttpResponse response = test.send_request(gateway, token, {"GET", "/v1/revocations"});
+  EXPECT_EQ(response.status, 200);
+  EXPECT_THAT(response.body, testing::Not(testing::HasSubstr("ada")));
 }
 
 TEST(RevocationRecovery, NodesReturnMoreThanTheLimitOfNewRevocations) {
