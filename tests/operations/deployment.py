@@ -155,7 +155,6 @@ class DeploymentTest(unittest.TestCase):
         return self.run_key_command(action, output.strip(), *options)
 
     def write_workload(self, duration_s: int, spectator_count: int = 60) -> Path:
-        """A student who has not joined by the end of the warm-up fails the run, so it is long."""
         group = {
             "name": "class",
             "count": 1,
@@ -166,10 +165,8 @@ class DeploymentTest(unittest.TestCase):
             "command_mix": {"force": 1},
             "steering": "wander",
             "arrival": "periodic",
-            "ramp_s": 0.5,
         }
-        warmup_s = min(duration_s - 1, 20)
-        workload = {"name": "class", "seed": 1, "duration_s": duration_s, "warmup_s": warmup_s}
+        workload = {"name": "class", "seed": 1, "duration_s": duration_s, "warmup_s": 1}
         workload_file = self.directory / "class.json"
         workload_file.write_text(json.dumps({**workload, "arena_groups": [group]}))
         return workload_file

@@ -52,7 +52,7 @@ class AddressTest(DeploymentTest):
         self.hosts[1] = "::1"
         self.generate_cluster()
         self.start_cluster()
-        self.assert_class_passes(self.start_class(duration_s=10))
+        self.assert_class_passes(self.start_class(duration_s=2))
 
     @run_in_namespaces
     def test_unknown_host_is_named(self):

@@ -17,7 +17,7 @@ class LoggingTest(DeploymentTest):
         os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
         self.generate_cluster()
         self.start_cluster(output=writer)
-        self.assert_class_passes(self.start_class(duration_s=10))
+        self.assert_class_passes(self.start_class(duration_s=3))
         self.signal_nodes(SIMULATORS[:1], signal.SIGTERM)
         self.assertEqual(self.processes[SIMULATORS[0]].wait(TIMEOUT_S), 0)
 

@@ -4,7 +4,7 @@ Tests and documents.
 
 - [Contradictions in the documents, and a missing log line](bug-5.25-documents.md)
 - [Tests had been made less strict](bug-6-weakened-tests.md)
-- [Five tests required students to join within a second](bug-class-tests-require-fast-joins.md)
+- [Tests of classes fail on saturated cores, because joins are slow](bug-class-tests-require-fast-joins.md)
 - [The test of full disks expected all three WALs to reach their reserve](bug-full-disk-test-expects-three-reserves.md)
 - [`--router-url` does not pin the benchmark's viewers](bug-benchmark-viewers-not-pinned.md)
 - [Two fuzzers did not check the memory that a server holds](bug-fuzzers-ignore-held-memory.md)
