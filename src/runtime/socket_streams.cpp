@@ -277,12 +277,13 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
   // Handshakes that have begun go first.
   const Instant order = stream.has_sent_handshake || stream.has_overtaken ? Instant{} : kNever;
   const bool has_low_priority = is_public && !stream.has_overtaken && !has_lasting_tls_backlog();
-  tls_context_.run_handshake_step(has_low_priority, order, [this, step, finish_step] {
+  Task run_step = [this, step, finish_step] {
     if (const std::shared_ptr<TlsSession> session = step->session.lock()) {
       step->has_more = session->receive(step->input, step->plaintext, step->output);
     }
     reactor_.post(finish_step);
-  });
+  };
+  tls_context_.run_handshake_step(has_low_priority, order, std::move(run_step), reactor_);
 }
 
 Instant SocketStreams::poll() {

@@ -40,12 +40,13 @@ TaskPool::~TaskPool() {
   stop();
 }
 
-void TaskPool::submit(Instant deadline, Task task) {
+TaskPool::TaskKey TaskPool::submit(Instant deadline, Task task) {
   std::unique_lock lock(mutex_);
+  const TaskKey key{deadline, submitted_count_++};
   if (is_stopped_) {
-    return;
+    return key;
   }
-  tasks_.emplace(deadline, std::move(task));
+  tasks_.emplace(key, std::move(task));
   if (!idle_workers_.empty()) {
     Worker* const worker = idle_workers_.back();
     idle_workers_.pop_back();
@@ -54,6 +55,12 @@ void TaskPool::submit(Instant deadline, Task task) {
   } else if (workers_.size() < thread_count_max_) {
     start_worker();
   }
+  return key;
+}
+
+bool TaskPool::cancel_task(const TaskKey& key) {
+  const std::lock_guard lock(mutex_);
+  return !is_stopped_ && tasks_.erase(key) > 0;
 }
 
 void TaskPool::start_all_threads() {
@@ -119,15 +126,20 @@ void TaskQueues::start_compute_threads() {
 void TaskQueues::submit(TaskQueue queue, Instant deadline, Task task) {
   switch (queue) {
     case TaskQueue::kLog:
-      return log_pool_.submit({}, std::move(task));
+      log_pool_.submit({}, std::move(task));
+      break;
     case TaskQueue::kDisk:
-      return disk_pool_.submit({}, std::move(task));
+      disk_pool_.submit({}, std::move(task));
+      break;
     case TaskQueue::kLive:
-      return live_pool_.submit(deadline, std::move(task));
+      live_pool_.submit(deadline, std::move(task));
+      break;
     case TaskQueue::kHeavy:
-      return heavy_pool_.submit(deadline, std::move(task));
+      heavy_pool_.submit(deadline, std::move(task));
+      break;
     case TaskQueue::kBackground:
-      return background_pool_.submit(deadline, std::move(task));
+      background_pool_.submit(deadline, std::move(task));
+      break;
   }
 }
 

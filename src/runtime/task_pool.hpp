@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/environment.hpp"
@@ -16,13 +17,18 @@ namespace tickarena {
 /// Thread-safe.
 class TaskPool {
  public:
+  /// A task's deadline and sequence number.
+  using TaskKey = std::pair<Instant, uint64_t>;
+
   /// `niceness` is added to the scheduling niceness of the threads.
   TaskPool(std::string thread_name, size_t thread_count_max, int niceness = 0,
            Task initialize_thread = {});
   ~TaskPool();
 
   void start_all_threads();
-  void submit(Instant deadline, Task task);
+  TaskKey submit(Instant deadline, Task task);
+  /// Removes a queued task. Returns false if it has started, or the pool has stopped.
+  bool cancel_task(const TaskKey& key);
   /// Waits for running tasks. Queued and later tasks never run.
   void stop();
 
@@ -38,7 +44,8 @@ class TaskPool {
   const int niceness_;
   const Task initialize_thread_;
   std::mutex mutex_;
-  std::multimap<Instant, Task> tasks_;
+  std::map<TaskKey, Task> tasks_;
+  uint64_t submitted_count_ = 0;
   std::vector<std::unique_ptr<Worker>> workers_;
   /// The last one became idle last.
   std::vector<Worker*> idle_workers_;

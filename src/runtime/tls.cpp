@@ -13,6 +13,8 @@ namespace {
 using Context = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
 constexpr int kPublicHandshakeNiceness = 10;
+/// On a saturated core, a thread of that niceness that yields runs only a few steps per second.
+constexpr Duration kLowPriorityWaitMax = 20ms;
 
 Context make_context(const SSL_METHOD* method) {
   Context context(SSL_CTX_new(method));
@@ -363,16 +365,23 @@ TlsContext::TlsContext(TlsOptions options, size_t handshake_thread_count)
       handshake_pool_("handshake", handshake_thread_count),
       public_handshake_pool_("accept", handshake_thread_count, kPublicHandshakeNiceness) {}
 
-void TlsContext::run_handshake_step(bool has_low_priority, Instant order, Task step) const {
+void TlsContext::run_handshake_step(bool has_low_priority, Instant order, Task step,
+                                    Reactor& reactor) const {
   if (!has_low_priority) {
     handshake_pool_.submit(order, std::move(step));
     return;
   }
-  public_handshake_pool_.submit(order, [step = std::move(step)] {
+  const TaskPool::TaskKey key = public_handshake_pool_.submit(order, [step] {
     step();
     // A thread that waits for this core would otherwise wait for the rest of a time slice.
     std::this_thread::yield();
   });
+  reactor.post_at(std::chrono::steady_clock::now() + kLowPriorityWaitMax,
+                  [this, key, order, step = std::move(step)] {
+                    if (public_handshake_pool_.cancel_task(key)) {
+                      handshake_pool_.submit(order, step);
+                    }
+                  });
 }
 
 void TlsContext::stop_handshakes() {

@@ -10,6 +10,7 @@
 
 #include "base/bytes.hpp"
 #include "runtime/openssl_support.hpp"
+#include "runtime/reactor.hpp"
 #include "runtime/runtime.hpp"
 #include "runtime/task_pool.hpp"
 #include "runtime/tls_record_layer.hpp"
@@ -98,9 +99,10 @@ class TlsContext {
   [[nodiscard]] std::unique_ptr<TlsSession> make_mutual_session(bool is_server) const;
 
   /// Runs `step` on a handshake thread. Steps with an earlier `order` run first. With
-  /// `has_low_priority`, no event loop waits for it: a handshake takes 0.4 ms or, with an RSA key,
-  /// several times that.
-  void run_handshake_step(bool has_low_priority, Instant order, Task step) const;
+  /// `has_low_priority`, event loops go before it: a handshake takes 0.4 ms or, with an RSA key,
+  /// several times that. If it then waits too long for a thread, the caller's `reactor` moves it to
+  /// one of normal priority.
+  void run_handshake_step(bool has_low_priority, Instant order, Task step, Reactor& reactor) const;
   /// Waits for running steps. Queued and later steps never run.
   void stop_handshakes();
 
