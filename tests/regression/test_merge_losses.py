@@ -1,6 +1,7 @@
 """`restore --merge` after a rollback that has lost one change of each arena."""
 
 import asyncio
+import unittest
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
@@ -16,7 +17,7 @@ class Classroom:
     student_token: str
 
 
-class MergeLossTest(BackupClusterTest):
+class ClassroomBackupTest(BackupClusterTest):
     async def create_classroom(self) -> Classroom:
         body = {"name": "Race", "scene": {"kind": "collect"}}
         arena_id = (await self.call(self.admin, "POST", "/v1/arenas", body))["id"]
@@ -37,6 +38,18 @@ class MergeLossTest(BackupClusterTest):
         body = {"names": [{"id": participant_id, "name": name}]}
         await self.call(self.admin, "POST", f"{classroom.path}/names", body)
 
+    async def save_versions(self, room: Classroom, base_versions: range, source: str) -> None:
+        for version in base_versions:
+            body = {"source": f"{source} {version}", "base_version": version}
+
+            async def is_saved() -> bool:
+                path = f"{room.path}/programs/1"
+                status, response = await self.request(room.student_token, "POST", path, body)
+                self.assertIn(status, (200, 201, 429), response)
+                return bool(status != 429)
+
+            await wait_until(is_saved)
+
     async def wait_for_hibernation(self) -> None:
         async def are_hibernated() -> bool:
             arenas = (await self.call(self.admin, "GET", "/v1/arenas"))["arenas"]
@@ -44,6 +57,8 @@ class MergeLossTest(BackupClusterTest):
 
         await wait_until(are_hibernated, HIBERNATION_TIMEOUT_S)
 
+
+class MergeLossTest(ClassroomBackupTest):
     async def test_only_arenas_that_lost_a_change_fail(self) -> None:
         def send(method: str, suffix: str, body: Any = None) -> Callable[[Classroom], Awaitable]:
             return lambda room: self.call(room.student_token, method, room.path + suffix, body)
@@ -81,29 +96,18 @@ class MergeLossTest(BackupClusterTest):
         )
 
     async def test_lost_version_is_reported_after_its_replacement_was_dropped(self) -> None:
-        async def save_versions(room: Classroom, base_versions: range, source: str) -> None:
-            for version in base_versions:
-                body = {"source": f"{source} {version}", "base_version": version}
-
-                async def is_saved() -> bool:
-                    path = f"{room.path}/programs/1"
-                    status, response = await self.request(room.student_token, "POST", path, body)
-                    self.assertIn(status, (200, 201, 429), response)
-                    return bool(status != 429)
-
-                await wait_until(is_saved)
-
         lost, spared = await self.create_classroom(), await self.create_classroom()
-        await save_versions(spared, range(1, 2), "kept")
+        await self.save_versions(spared, range(1, 2), "kept")
         await self.wait_for_hibernation()
         await self.copy_disks()
-        await save_versions(lost, range(1, 2), "lost")
+        await self.save_versions(lost, range(1, 2), "lost")
         await self.check_command("backup", self.backup_directory)
         await self.roll_back_disks()
 
         # A program keeps 32 versions, so `spared` drops only the backup's older one.
         await asyncio.gather(
-            save_versions(lost, range(1, 34), "other"), save_versions(spared, range(2, 33), "other")
+            self.save_versions(lost, range(1, 34), "other"),
+            self.save_versions(spared, range(2, 33), "other"),
         )
         await self.wait_for_hibernation()
         arguments = "restore", self.backup_directory, "--arena"
@@ -111,3 +115,25 @@ class MergeLossTest(BackupClusterTest):
         self.assertIn("version=2 of program_id=1", failure)
         summary = await self.check_command(*arguments, spared.arena_id)
         self.assertEqual(summary["skipped_arena_count"], 1)
+
+
+class MergeAfterRestoreTest(ClassroomBackupTest):
+    """Known issue U31: a restored arena has no lineage that proves that nothing was lost."""
+
+    async def asyncSetUp(self) -> None:
+        await super().asyncSetUp()
+        classroom = await self.create_classroom()
+        await self.check_command("backup", self.backup_directory)
+        await self.save_versions(classroom, range(1, 34), "later")
+        newer_directory = self.cluster.directory / "newer"
+        await self.check_command("backup", newer_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", newer_directory)
+        arguments = "restore", self.backup_directory, "--merge"
+        self.exit_code, output = await self.cluster.run_admin_command(*arguments)
+        if self.exit_code != 0:
+            self.assertIn("version=1 of program_id=1", output["error"]["message"])
+
+    @unittest.expectedFailure
+    def test_older_backup_is_skipped_after_its_version_was_dropped(self) -> None:
+        self.assertEqual(self.exit_code, 0)

@@ -117,6 +117,7 @@ void ArenaRequester::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVi
 void ArenaRequester::on_leader_changed(PartitionId partition_id) {
   for (auto& [request_id, pending] : pending_) {
     if (pending.request.partition_id() == partition_id.value) {
+      pending.has_leader_changed = true;
       send_to_leader(pending);
     }
   }
@@ -142,6 +143,11 @@ Instant ArenaRequester::poll() {
                 ((request.has_describe() || pending.owner_slot) &&
                  cluster_.find_leader({request.partition_id()})))) {
       pending.callback(make_error(ErrorCode::kUnavailable, "{}", pending.refusal_message));
+    } else if (pending.has_leader_changed && pending.node_id) {
+      // The new leader has had only a part of kTimeout, in which the object store may not time out.
+      pending.callback(make_error(ErrorCode::kUnavailable,
+                                  "the new leader of partition_id={} has not answered yet",
+                                  request.partition_id()));
     } else {
       pending.callback(make_error(ErrorCode::kNoQuorum, "partition_id={} has no responsive leader",
                                   request.partition_id()));

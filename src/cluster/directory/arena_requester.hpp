@@ -21,8 +21,8 @@ class ArenaRequester final : private PeerHandler, private ClusterObserver, priva
   ArenaRequester(Environment& environment, PeerNetwork& network, ClusterClient& cluster);
 
   /// Calls `callback` once, with the leader's response or error. After kTimeout the error is
-  /// kNoQuorum if the request has certainly changed nothing, and otherwise kTimeout.
-  /// kOverloaded and kRateLimited also mean that it has changed nothing. A non-empty
+  /// kNoQuorum or kUnavailable if the request has certainly changed nothing, and otherwise
+  /// kTimeout. kOverloaded and kRateLimited also mean that it has changed nothing. A non-empty
   /// `on_store_failure` runs each time that the request is repeated because the object store has
   /// failed.
   void send_request(PartitionId partition_id, pb::ArenaRequest request, Callback callback,
@@ -41,6 +41,7 @@ class ArenaRequester final : private PeerHandler, private ClusterObserver, priva
     std::optional<NodeId> node_id;
     /// Each copy before the newest one may have been committed.
     int sent_count = 0;
+    bool has_leader_changed = false;
     /// Of the newest refusal after which the request is repeated.
     std::string refusal_message;
     /// Set by send_home_request().

@@ -30,7 +30,8 @@ class OverloadFaults(Faults):
         calls += [(self.flap_node, role) for role in ("leader", "simulator")]
         calls += [(self.slow_role, role) for role in ("sequencers", "simulators")]
         self.random.shuffle(calls)
-        return name_calls(calls + [(self.surge_arenas, role) for role in ("leader", "simulator")])
+        calls += [(self.surge_arenas, role) for role in ("leader", "simulator")]
+        return name_calls(calls + [(self.slow_nodes_in_turn, "simulators")])
 
     def list_roles(self):
         cluster = self.cluster
@@ -113,6 +114,13 @@ class OverloadFaults(Faults):
         async with self.stall_nodes(node_ids):
             await self.wait_for_warnings(node_ids)
             await self.observer.wait_for_progress()
+
+    async def slow_nodes_in_turn(self, role):
+        """Each node exceeds the median, unlike in slow_role(), so the limit on marks applies."""
+        for node_id in self.random.sample(getattr(self.cluster, role), 2):
+            async with self.stall_nodes([node_id]):
+                await self.wait_for_warnings([node_id])
+        await self.observer.wait_for_progress()
 
     async def flap_node(self, role):
         node_ids = self.select_nodes(role)

@@ -324,6 +324,20 @@ TEST_F(HttpApiTest, DistinguishesAnUnknownOutcomeFromNoQuorum) {
   EXPECT_EQ(call_api(owner_token, "GET", "/v1/arenas").get_error_code(), "no_quorum");
 }
 
+// A hung object store takes 4 s to time out, which a leader that takes over later cannot report.
+TEST_F(HttpApiTest, ReadThatANewLeaderHasNotAnsweredIsNoLostQuorum) {
+  const auto get_error_code = [&] {
+    return call_api(owner_token, "GET", fmt::format("/v1/arenas/{}", kArena)).get_error_code();
+  };
+  sequencer.is_answering = false;
+  EXPECT_EQ(get_error_code(), "no_quorum");
+  simulation.schedule(2s, [&] { sequencer.set_leadership(true); });
+  EXPECT_EQ(get_error_code(), "unavailable");
+  simulation.schedule(2s, [&] { sequencer.set_leadership(true); });
+  simulation.schedule(3s, [&] { sequencer.set_leadership(false); });
+  EXPECT_EQ(get_error_code(), "no_quorum");
+}
+
 TEST_F(HttpApiTest, ReadinessAndClusterStatusFollowTheLeaders) {
   const auto get_leader = [&] {
     return call_api(admin_token, "GET", "/v1/cluster")

@@ -181,6 +181,19 @@ TEST_F(Arenas, MovingArenaHibernatesOneMinuteAfterItsLastClient) {
   EXPECT_GT(count_verified_ticks(1s), 50);
 }
 
+TEST_F(Arenas, LeaderChangeRestartsTheHibernationDelay) {
+  start_cluster();
+  watch_arena();
+  simulation.run_for(100ms);
+  get_gateway().set_watched(wait_for_leader(), arena_id, false);
+  simulation.run_for(40s);
+  get_machine(wait_for_leader()).kill_process();
+  simulation.run_for(59s);
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_LIVE);
+  simulation.run_for(7s);
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
+}
+
 class CutOffClass : public SequencerFixture, public testing::WithParamInterface<bool> {};
 
 TEST_P(CutOffClass, IdleArenaStaysAwakeForAMinute) {
