@@ -6,4 +6,6 @@
 
 **Fix.** With `can_join`, a cleared student stays in the round, like one who is only offline. A match with an `eliminate` action or `remaining_players` still eliminates them, because a player without a rover would outlast the others.
 
-**Cost.** Engine 5 changes. **Tests.** `MatchTest.ClearedStudent*`.
+**Regression.** An independent test found that **Remove** then left a cleared student playing, because only the removal of a rover withdrew a player. It now withdraws one without a rover too.
+
+**Cost.** Engine 5 changes. Like an offline student, a cleared one keeps a race running until its time limit, **End round** or **Remove**. **Tests.** `MatchTest.ClearedStudent*`.

@@ -47,11 +47,10 @@ world::Permissions read_permissions(const FieldReader& field) {
 }
 
 void read_rover_placement(const FieldReader& root, world::Scene& scene) {
+  const world::Rectangle default_area =
+      root.get_member("bounds").is_present() ? scene.bounds : scene.rovers.area;
+  scene.rovers.area = read_rectangle(root.get_member("rover_area"), default_area);
   const FieldReader starts = root.get_member("rover_starts");
-  // A generator's area suits only its own bounds and starts.
-  const bool keeps_area = !root.get_member("bounds").is_present() && !starts.is_present();
-  scene.rovers.area =
-      read_rectangle(root.get_member("rover_area"), keeps_area ? scene.rovers.area : scene.bounds);
   if (starts.is_present() && scene.match && !scene.match->teams.empty()) {
     starts.fail("the field would have no effect: the template's teams have their own starts");
   } else if (starts.is_present()) {

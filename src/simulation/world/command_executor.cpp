@@ -371,6 +371,14 @@ CommandExecutor::Outcome CommandExecutor::apply(const RemoveParticipantCommand& 
   }
   const bool keeps_player = state_.match && sender_ == kApiSender && !command.is_blocked &&
                             get_match().keeps_cleared_player(participant_id);
+  if (state_.match && state_.engine.get_version() >= 5 && !keeps_player &&
+      !ownership.rovers.contains(participant_id)) {
+    // A cleared student plays without a rover, so no removal of a body withdraws them.
+    const auto* player = state_.match->scoreboard.find_player(participant_id);
+    if (player != nullptr && player->is_playing()) {
+      get_match().withdraw_player(participant_id);
+    }
+  }
   for (const BodyId body_id : collect_owned_ids(ownership.body_owners, participant_id)) {
     if (keeps_player) {
       remove_body(body_id, state_, events_);

@@ -21,7 +21,11 @@ const GRID_M = 0.25;
 const SELECTION_MARGIN_PX = 6;
 const TOOLS = ["Select", "Wall", "Crate", "Ball", "Zone", "Line", "Start"] as const;
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
-const EMPTY_SCENE = { kind: "empty", rover_starts: [] };
+
+/** Has no `rover_area`, so that the students beyond a match's drawn starts begin near them. */
+async function createEmptyScene(): Promise<object> {
+  return { ...(await expandScene({ kind: "empty", rover_starts: [] })), rover_area: undefined };
+}
 
 function snapPoint({ x, y }: Vector): Vector {
   return { x: Math.round(x / GRID_M) * GRID_M, y: Math.round(y / GRID_M) * GRID_M };
@@ -314,7 +318,9 @@ export async function openEditorPage(link: PageLink): Promise<void> {
   const storedText = readItem("sessionStorage", storageKey);
   await editor.replaceScene(
     storedText ??
-      (link.arenaId === undefined ? EMPTY_SCENE : await new Api(link).exportScene(link.arenaId)),
+      (await (link.arenaId === undefined
+        ? createEmptyScene()
+        : new Api(link).exportScene(link.arenaId))),
   );
   if (link.template !== undefined) {
     // Undo returns to the tab's scene, and a reload keeps the later edits.

@@ -40,6 +40,17 @@ TEST(SceneExport, EveryTemplateCompilesToTheSameScene) {
   }
 }
 
+TEST(SceneExport, ListedStartsKeepTheRoverAreaOfTheKind) {
+  for (const char* kind : {"sumo", "maze_race", "pendulums", "empty"}) {
+    SCOPED_TRACE(kind);
+    const auto get_area = [&](std::string_view fields) {
+      const std::string document = fmt::format(R"({{"kind": "{}"{}}})", kind, fields);
+      return get_scene(create_world(document)).rovers.area;
+    };
+    EXPECT_TRUE(get_area(R"(, "rover_starts": [])") == get_area(""));
+  }
+}
+
 TEST(SceneExport, KeepsTheStartsAndAreasOfAnyThreeTeams) {
   const auto format_team = [](int index, int kind) {
     const std::array<std::string, 3> placements = {

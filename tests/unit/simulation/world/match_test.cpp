@@ -188,6 +188,17 @@ TEST_F(MatchTest, ClearedStudentKeepsTheirScoreAndPlaysOnTheirReturn) {
   EXPECT_FALSE(get_player(kReferee).is_playing());
 }
 
+TEST_F(MatchTest, ClearedStudentIsEliminatedByTheirRemoval) {
+  start_document(R"({"kind": "collect"})");
+  claim_rovers(1);
+  start_round_without({});
+  ASSERT_EQ(send_command(kApiSender.value, RemoveParticipantCommand{{1}, false}), kOk);
+  ASSERT_EQ(send_command(kApiSender.value, RemoveParticipantCommand{{1}, false}), kOk);
+  ASSERT_TRUE(get_player(1).is_playing());
+  ASSERT_EQ(send_command(kReferee, RemoveParticipantCommand{{1}, true}), kOk);
+  EXPECT_EQ(get_player(1).status, PlayerStatus::kEliminated);
+}
+
 TEST_F(MatchTest, ClearedStudentCannotOutlastTheOthers) {
   for (const char* fields : {R"("remaining_players": 1)", R"("rules": [{"when": "player_counter",
          "value": 9, "actions": [{"type": "eliminate"}]}])"}) {
