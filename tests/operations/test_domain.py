@@ -165,7 +165,7 @@ class DomainTest(DeploymentTest):
 
     def test_domain_that_names_one_of_the_hosts_is_refused(self):
         command = [EXECUTABLE, "init", "--output-directory", self.output_directory]
-        command += ["--domain", "A.arena.test:8443", "a.arena.test", "b.arena.test", "c.arena.test"]
+        command += ["--domain", "A.arena.test:9443", "a.arena.test", "b.arena.test", "c.arena.test"]
         result = subprocess.run(command, capture_output=True, text=True)
         self.assertIn("is also the name of a host", result.stderr)
         self.assertFalse(self.output_directory.exists())
