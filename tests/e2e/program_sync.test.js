@@ -273,3 +273,19 @@ for (const [title, deviceCount, extraActions] of [
     }
   });
 }
+
+test("runs that another tab has saved are not stored again", async () => {
+  const scenario = new Scenario(1, 1);
+  const [firstTab, secondTab] = scenario.tabs;
+  const getters = ["first", "second"].map((source) => {
+    scenario.editDraft(firstTab, source);
+    return firstTab.sync.prepareSave(LANGUAGE);
+  });
+  scenario.tabs = [secondTab];
+  await scenario.settleTabs();
+  const results = Promise.all(getters.map(async (getVersion) => (await getVersion()).version));
+  scenario.tabs = [firstTab];
+  await scenario.settleTabs();
+  assert.deepEqual(await results, [1, 2]);
+  assert.deepEqual(scenario.store.programs[0].sources, ["first", "second"]);
+});

@@ -57,6 +57,16 @@ test("a laptop's roster shows a dozen students at once", async (t) => {
   assert.equal(await countVisibleElements(page.locator("#roster li")), 12);
 });
 
+test("a narrow roster does not break a name within a word", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  await joinInNode(t, links.student, "Maximiliane");
+  const options = { ...LAPTOP_OPTIONS, viewport: { width: 1280, height: 657 } };
+  const [page] = await joinInBrowser(t, fixture.browser, [links.teacher], options);
+  await waitForText(page, "Maximiliane");
+  const countLines = () => document.querySelector("#roster bdi").getClientRects().length;
+  assert.equal(await page.evaluate(countLines), 1);
+});
+
 test("a phone's blocks editor has over a third of the window, also with output", async (t) => {
   const links = await fixture.cluster.createArena({ kind: "empty" });
   const [page] = await joinInBrowser(t, fixture.browser, [links.student], PHONE_OPTIONS);

@@ -43,6 +43,8 @@ The web app and its code panel.
 - [Every position, size and color field of the scene editor failed](bug-scene-editor-fields-fail.md)
 - [A teacher's second browser created another student link](bug-second-browser-creates-link.md)
 - [On a slow connection, the editor opened JavaScript instead of the student's program](bug-slow-list-opens-wrong-language.md)
+- [A second tab stored a run's text again](bug-second-tab-repeats-versions.md)
+- [A wait emitted a status event](bug-wait-emits-status.md)
 - [Small windows hid results, and lists lost clicks](bug-small-windows-and-lost-clicks.md)
 - [A reload at the name form continued as the previous student](bug-reload-at-name-form.md)
 - [Results omitted a program if its page was left during an outage](bug-reports-lost-with-page.md)

@@ -11,6 +11,8 @@
 16 digits. The first is now an error with its line: as a subclass of `dict`, it would make `dict(counts)` take its keys for entries. The others are corrected. For the digits, a wrapper of `print()`
 missed f-strings and lists, so the interpreter is patched: of 180,178 floats, 94 instead of 4,649 print differently from CPython, none of them short, and all read back equal. A count or a word boundary in a regular expression, which never matched, is now an error.
 
+The check for unhashable keys refused a `range`, which MicroPython cannot hash, and the hash table's factory took `dict(entries=3)` for its own parameter. Both are corrected.
+
 **Open.** The rest of MicroPython's library differs in ways that no list can exhaust. Only CPython would end that, at 6.4 MB instead of 0.25 MB for each student.
 
 **Failed attempt.** A larger `pystack` leaves the depth of a plain function at about 150, so that limit is probably the C stack's, which the npm build fixes.

@@ -93,14 +93,20 @@ export class ProgramSync {
     source = this.drafts.readSource(language) ?? "",
   ): () => Promise<DraftOrigin> {
     const key = `${language}:${source}`;
+    const { origin: base } = this.drafts.readState(language);
     this.requestedVersions.set(key, undefined);
     this.addPendingSource(language, source);
     return () =>
       this.runInOrder(async () => {
-        // Another tab may have sent the text, so that only it got the version.
         while (!this.requestedVersions.get(key)) {
-          this.addPendingSource(language, source);
-          await this.exchangeDraft(language);
+          // Another tab may have sent the text, so that only it got the version.
+          const sentVersion = await this.findSentVersion(language, source, base);
+          if (sentVersion) {
+            this.requestedVersions.set(key, sentVersion);
+          } else {
+            this.addPendingSource(language, source);
+            await this.exchangeDraft(language);
+          }
         }
         return this.requestedVersions.get(key) as DraftOrigin;
       });
@@ -145,6 +151,23 @@ export class ProgramSync {
       pendingSources.splice(1, pendingSources.length - PENDING_COUNT_MAX);
       this.drafts.updateState(language, { pendingSources });
     }
+  }
+
+  /** Searches the versions of the draft's program since `base`, unless `source` is still pending. */
+  private async findSentVersion(language: ProgramLanguage, source: string, base?: DraftOrigin) {
+    const { origin, pendingSources } = this.drafts.readState(language);
+    const { generation } = this.arena.tickInfo;
+    if (origin?.generation !== generation || pendingSources.includes(source)) {
+      return undefined;
+    }
+    const firstVersion = base?.id === origin.id ? base.version : 1;
+    for (let version = origin.version; version >= firstVersion; version--) {
+      const program = await this.fetchProgram(language, origin.id, version);
+      if (!program || program.source === source) {
+        return program && makeOrigin(program, source, generation);
+      }
+    }
+    return undefined;
   }
 
   /** Returns a function that tells whether a response still applies to the state in `drafts`. */

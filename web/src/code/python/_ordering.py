@@ -20,7 +20,8 @@ _BUILT_IN_KEY_TYPES = {bool, int, float, str, tuple, list}
 
 def check_key(key: object) -> object:
     """Raises TypeError for an unhashable `key`, which an ordered dictionary would accept."""
-    hash(key)
+    if not isinstance(key, range):  # Hashable in CPython, but not in MicroPython.
+        hash(key)
     return key
 
 
@@ -42,9 +43,9 @@ def make_hash_table_from_keys(keys: "Iterable", value: object = None) -> dict:
     return make_hash_table((key, value) for key in keys)
 
 
-def copy_to_hash_table(entries: "Iterable" = (), **values: object) -> dict:
+def copy_to_hash_table(*arguments: "Iterable", **values: object) -> dict:
     table = make_hash_table(())
-    table.update(entries, **values)
+    table.update(*arguments, **values)
     return table
 
 
