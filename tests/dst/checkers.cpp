@@ -190,6 +190,25 @@ CommitTimes find_new_generation_commit_times(const ArenaRecord& record) {
   return commit_times;
 }
 
+/// True if the leader may count an epoch as silent during `interval`. Each of its `round_trips`, in
+/// the order of sending, proves that the relay received a command within it.
+bool may_be_silent(const std::vector<TimeInterval>& round_trips, const TimeInterval& interval) {
+  // The relay checks every 250 ms, both for the 5 s of silence and for their end.
+  constexpr Duration kSilenceMin = 4750ms;
+  constexpr Duration kReportDelayMax = 300ms;
+  for (size_t index = 1; index < round_trips.size(); ++index) {
+    const Instant end_time = round_trips[index].end_time;
+    const TimeInterval after_report{end_time + kReportDelayMax, interval.start_time};
+    if (std::min(end_time, interval.end_time) - round_trips[index - 1].start_time >= kSilenceMin &&
+        std::ranges::none_of(round_trips, [&](const TimeInterval& round_trip) {
+          return after_report.contains(round_trip);
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<Violation> check_saved_commands(const ArenaRecord& record, const History& history) {
@@ -390,6 +409,7 @@ std::optional<Violation> check_attendance(const ArenaRecord& record, const Histo
   const LogIndexByCommand log = index_log(history);
   // From an epoch's first acknowledgement until its last saved command was sent.
   std::map<std::tuple<ParticipantId, SessionId, uint32_t>, TimeInterval> open_epochs;
+  std::map<std::tuple<ParticipantId, SessionId, uint32_t>, std::vector<TimeInterval>> round_trips;
   std::vector<std::pair<TimeInterval, LogPosition>> round_starts;
   std::set<ParticipantId> student_ids;
   for (const CommandRecord& command : record.commands) {
@@ -399,7 +419,9 @@ std::optional<Violation> check_attendance(const ArenaRecord& record, const Histo
     }
     const SentCopy& copy = command.copies.back();
     const ParticipantId sender_id{copies[0].command->participant_id()};
-    TimeInterval& interval = open_epochs[{sender_id, command.session_id, copy.epoch}];
+    const std::tuple key(sender_id, command.session_id, copy.epoch);
+    round_trips[key].push_back({copy.time, command.outcome_time});
+    TimeInterval& interval = open_epochs[key];
     interval = {std::min(interval.start_time, command.outcome_time),
                 std::max(interval.end_time, copy.time)};
     if (!copies[0].command->is_teacher()) {
@@ -417,7 +439,8 @@ std::optional<Violation> check_attendance(const ArenaRecord& record, const Histo
     };
     for (const auto& [key, interval] : open_epochs) {
       if (const ParticipantId id = std::get<0>(key);
-          interval.contains(start_interval) && is_absent(id)) {
+          interval.contains(start_interval) && is_absent(id) &&
+          !may_be_silent(round_trips.at(key), start_interval)) {
         return make_violation("attendance", record,
                               "tick {} lists the connected participant {} as absent", position.tick,
                               id);

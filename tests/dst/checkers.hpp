@@ -36,8 +36,8 @@ std::optional<Violation> check_expiry(const ArenaRecord& record, const History& 
 std::optional<Violation> check_staleness(const ArenaRecord& record);
 
 /// "attendance" (docs/matches.md): no `start_round` lists a participant as absent whose epoch was
-/// open before and after it, or a student as a teacher. During ArenaRecord::student_absence, all
-/// students are listed.
+/// open before and after it without a silence of 5 s, or a student as a teacher. During
+/// ArenaRecord::student_absence, all students are listed.
 std::optional<Violation> check_attendance(const ArenaRecord& record, const History& history);
 
 std::vector<Violation> check_promises(const ArenaRecord& record, const History& history);

@@ -12,3 +12,4 @@ A browser answers pings for a background tab. The relay counts its checks, so it
 **Cost.** A message between nodes, which the leader requests only for arenas of engine 5. A session that was opened before the engine's upgrade reports nothing until its next epoch.
 
 **Tests.** `attendance.test.js`, `CommandRelayTest.ReportsALongSilenceAndItsEndButNoIdlenessOrBriefStall`.
+Simulation seed 494 starts a round at the end of a student's pause of 4.8 s. The `attendance` checker now excuses an epoch only while its acknowledged commands leave room for such a silence.
