@@ -12,6 +12,12 @@ namespace {
 
 constexpr Duration kReportInterval = 250ms;
 
+pb::ClusterMessage make_map_request() {
+  pb::ClusterMessage message;
+  message.mutable_map_request();
+  return message;
+}
+
 pb::ClusterMessage make_stop_notice() {
   pb::ClusterMessage message;
   message.mutable_stop_notice();
@@ -161,6 +167,12 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
   } else if (parsed.has_map()) {
     receive_map(node_id, std::move(*parsed.mutable_map()));
   } else if (parsed.has_announcement()) {
+    // The map then precedes the leader's answers, after which a token is checked again.
+    if (const pb::NodeRole role = description_.role();
+        (role == pb::NODE_ROLE_GATEWAY || role == pb::NODE_ROLE_ROUTER) &&
+        map_offers_.take_offer_without_access_state(node_id)) {
+      network_.send(node_id, Channel::kCluster, make_map_request());
+    }
     record_announcement(node_id, parsed.announcement());
   } else if (parsed.has_stop_notice()) {
     stopping_ids_.insert(node_id);
@@ -194,9 +206,7 @@ Instant ClusterClient::poll() {
     send_report(now);
     publish_responsive_nodes();
     if (const std::optional<NodeId> node_id = map_offers_.take_due_offer(now)) {
-      pb::ClusterMessage request;
-      request.mutable_map_request();
-      network_.send(*node_id, Channel::kCluster, request);
+      network_.send(*node_id, Channel::kCluster, make_map_request());
     }
   }
   requests_.expire_requests(now);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
@@ -27,6 +28,15 @@ class MapOffers {
       recorded.due_time = now + kOfferDelay;
     }
     recorded.position = {offer.term(), offer.sequence()};
+    recorded.lacks_access_state = !offer.has_keys();
+  }
+
+  /// Returns true, once per offer, if `node_id` has offered a newer map without its revocations
+  /// and key states, as release 0.4.0 does.
+  [[nodiscard]] bool take_offer_without_access_state(NodeId node_id) {
+    const auto offer = offers_.find(node_id);
+    return offer != offers_.end() && is_newer(offer->second) &&
+           std::exchange(offer->second.lacks_access_state, false);
   }
 
   void remove_offer(NodeId node_id) { offers_.erase(node_id); }
@@ -48,6 +58,7 @@ class MapOffers {
     /// The term and sequence.
     std::pair<uint64_t, uint64_t> position;
     Instant due_time{};
+    bool lacks_access_state = false;
   };
 
   [[nodiscard]] bool is_newer(const Offer& offer) const {

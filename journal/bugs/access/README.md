@@ -36,6 +36,7 @@ Tokens, keys, links, revocations and quotas.
 - [A forced recovery dropped the revocations beyond 4,096](bug-returned-revocations-dropped.md)
 - [A revocation was confirmed while the other side of a split still served its subject](bug-revocation-confirmed-in-a-split.md)
 - [Above 64 nodes, a revoked teacher deleted an arena](bug-revocation-missed-on-new-link.md)
+- [A new gateway relayed a revoked subject's commands to a leader of 0.4.0](bug-revocation-missed-during-upgrade.md)
 - [The confirmation of Revoke omitted the descendants of an expired link](bug-revoke-omits-expired-parent.md)
 - [A host that missed a key's deletion while running accepted the key after a restart](bug-running-host-missed-key-deletion.md)
 - [A key's second deletion revived a guest's link](bug-second-key-deletion-revives-link.md)

@@ -1,1 +1,1 @@
-tickarena_add_test(cluster tickarena::cluster)
+tickarena_add_test(cluster tickarena::cluster tickarena::support)
