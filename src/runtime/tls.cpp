@@ -3,7 +3,6 @@
 #include <openssl/x509v3.h>
 
 #include <array>
-#include <thread>
 
 #include "base/assert.hpp"
 
@@ -13,8 +12,6 @@ namespace {
 using Context = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
 constexpr int kPublicHandshakeNiceness = 10;
-/// On a saturated core, a thread of that niceness that yields runs only a few steps per second.
-constexpr Duration kLowPriorityWaitMax = 20ms;
 
 Context make_context(const SSL_METHOD* method) {
   Context context(SSL_CTX_new(method));
@@ -364,25 +361,6 @@ TlsContext::TlsContext(TlsOptions options, size_t handshake_thread_count)
     : options_(std::move(options)),
       handshake_pool_("handshake", handshake_thread_count),
       public_handshake_pool_("accept", handshake_thread_count, kPublicHandshakeNiceness) {}
-
-void TlsContext::run_handshake_step(bool has_low_priority, Instant order, Task step,
-                                    Reactor& reactor) const {
-  if (!has_low_priority) {
-    handshake_pool_.submit(order, std::move(step));
-    return;
-  }
-  const TaskPool::TaskKey key = public_handshake_pool_.submit(order, [step] {
-    step();
-    // A thread that waits for this core would otherwise wait for the rest of a time slice.
-    std::this_thread::yield();
-  });
-  reactor.post_at(std::chrono::steady_clock::now() + kLowPriorityWaitMax,
-                  [this, key, order, step = std::move(step)] {
-                    if (public_handshake_pool_.cancel_task(key)) {
-                      handshake_pool_.submit(order, step);
-                    }
-                  });
-}
 
 void TlsContext::stop_handshakes() {
   handshake_pool_.stop();
