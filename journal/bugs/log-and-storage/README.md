@@ -34,6 +34,7 @@ Consensus, recovery, upgrades, blobs and disks.
 - [A diverged clone's quarantined blob entered live storage](bug-diverged-clone-fallback.md)
 - [Objects were deleted before their delay after an outage of the controller](bug-early-object-deletion.md)
 - [A forced member missed the blobs that it had just isolated](bug-forced-member-misses-isolated-blobs.md)
+- [A forced recovery never started on a survivor below its log floor](bug-forced-survivor-below-log-floor.md)
 - [A forced survivor without a majority blocked the one that had it](bug-forced-survivor-without-majority.md)
 - [A generation that never served ended one that did](bug-forced-survivors-cut-off-in-turn.md)
 - [Foreign directories of earlier releases did harm when no entry could be compared](bug-foreign-directory-without-comparison.md)

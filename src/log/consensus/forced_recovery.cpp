@@ -121,9 +121,17 @@ bool ForcedRecovery::reaches_new_majority(const AnswerPredicate& predicate) cons
 }
 
 bool ForcedRecovery::has_enough_responders() const {
+  // A member below its log floor expires all answers whenever it asks again. Those to this request
+  // still count here, or the responders would never become stable.
+  const auto is_down_or_has_answered = [&](NodeId node_id) {
+    const auto answer = recovery_.get_answers().find(node_id);
+    return !state_.context.is_alive(node_id) ||
+           (answer != recovery_.get_answers().end() && answer->second.round >= first_round_ &&
+            state_.rounds.has_current_crash_vectors(answer->second.round));
+  };
   // A minority serves nothing, and its plan would only end a majority that is cut off.
   return reaches_new_majority([](const Recovery::Answer& /*answer*/) { return true; }) &&
-         recovery_.find_missing_voters() == recovery_.find_unreachable_voters();
+         std::ranges::all_of(recovery_.find_missing_voters(), is_down_or_has_answered);
 }
 
 const pb::RecoveryPlan* ForcedRecovery::find_plan_request() const {

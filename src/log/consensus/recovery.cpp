@@ -377,7 +377,7 @@ Instant Recovery::send_requests(bool includes_plan) {
   }
   if (floor_ && !is_complete_ && next_request_time_ != Instant{}) {
     // The floor may only be lowered by answers that the present holders of the log give.
-    state_.rounds.void_responses();
+    state_.rounds.expire_responses();
   }
   next_request_time_ = now + (floor_ && !includes_plan ? state_.get_idle_interval()
                                                        : state_.get_idle_interval() / 5);

@@ -18,7 +18,10 @@ class ResponseRounds {
  public:
   /// Rounds start at a random number, so that responses to an earlier process are not counted.
   explicit ResponseRounds(uint64_t random)
-      : first_round_((random >> 2) + 1), minimum_round_(first_round_), round_(first_round_) {}
+      : first_round_((random >> 2) + 1),
+        minimum_round_(first_round_),
+        crash_vector_round_(first_round_),
+        round_(first_round_) {}
 
   /// Returns the round to put in requests.
   [[nodiscard]] uint64_t get_round() const { return round_; }
@@ -26,10 +29,17 @@ class ResponseRounds {
     return round >= first_round_ && round <= round_;
   }
   [[nodiscard]] bool is_countable(uint64_t round) const { return round >= minimum_round_; }
+  /// Returns true if no crash vector has changed since `round` began, even if it has expired.
+  [[nodiscard]] bool has_current_crash_vectors(uint64_t round) const {
+    return round >= crash_vector_round_;
+  }
 
   /// Starts a round and returns it. Responses to earlier ones remain countable.
   uint64_t start_round() { return ++round_; }
-  void void_responses() { minimum_round_ = start_round(); }
+  /// Stops counting earlier responses because of their age.
+  void expire_responses() { minimum_round_ = start_round(); }
+  /// Stops counting earlier responses because a crash vector has changed.
+  void void_responses() { crash_vector_round_ = minimum_round_ = start_round(); }
 
   /// Returns true, and voids all responses, if `hash` is not the last one seen from `node_id`.
   bool record_crash_vector(NodeId node_id, uint64_t hash) {
@@ -45,6 +55,7 @@ class ResponseRounds {
  private:
   uint64_t first_round_;
   uint64_t minimum_round_;
+  uint64_t crash_vector_round_;
   uint64_t round_;
   std::map<NodeId, uint64_t> crash_vector_hashes_;
 };

@@ -84,6 +84,32 @@ TEST(LostMajority, IsDetectedAfterAnEarlierForcedRecovery) {
   }
 }
 
+TEST(LostMajority, SurvivorBelowItsLogFloorIsForcedBesideTwoWipedVoters) {
+  CheckedCluster cluster;
+  ASSERT_TRUE(cluster.commit_entries(5));
+  cluster.run_for(100ms);
+  const DiskImage old_image = cluster.copy_disk(kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(5));
+  cluster.restart_node(kNodeC, old_image);
+  const auto is_below_floor = [&] {
+    return cluster.get_status(kNodeC)->problem.starts_with("recovery waits for the log");
+  };
+  for (int count = 0; count < 100'000 && !is_below_floor(); ++count) {
+    cluster.run_for(10us);
+  }
+  cluster.isolate_node(kNodeC);
+  cluster.restart_node(kNodeA, DiskImage{});
+  cluster.restart_node(kNodeB, DiskImage{});
+  cluster.run_for(1s);
+  cluster.reconnect_node(kNodeC);
+  cluster.run_for(5s);
+  ASSERT_TRUE(is_below_floor()) << cluster.describe_members();
+
+  cluster.get_checker().forget_after(cluster.get_status(kNodeC)->last_index);
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+  EXPECT_TRUE(cluster.converge());
+}
+
 TEST(LostMajority, ForcingOneOfTwoCutOffMembersOfFiveLosesNoEntry) {
   CheckedCluster cluster(make_five_voters(), {.node_count = 5});
   cut_links(cluster, {kNodeA, kNodeB, kNodeC}, {kNodeD, kNodeE});
