@@ -193,8 +193,8 @@ CommitTimes find_new_generation_commit_times(const ArenaRecord& record) {
 /// True if the leader may count an epoch as silent during `interval`. Each of its `round_trips`, in
 /// the order of sending, proves that the relay received a command within it.
 bool may_be_silent(const std::vector<TimeInterval>& round_trips, const TimeInterval& interval) {
-  // The relay checks every 250 ms, both for the 5 s of silence and for their end.
-  constexpr Duration kSilenceMin = 4750ms;
+  constexpr Duration kSilenceMin = 5s;
+  // The relay checks every 250 ms for the end of a silence.
   constexpr Duration kReportDelayMax = 300ms;
   for (size_t index = 1; index < round_trips.size(); ++index) {
     const Instant end_time = round_trips[index].end_time;

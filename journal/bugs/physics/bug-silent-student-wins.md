@@ -7,6 +7,8 @@
 **Fix.** The relay tells the leader when a student's connection has been silent for 5 s, and when it answers again. A `start_round` lists a student all of whose connections are silent.
 A browser answers pings for a background tab. The relay counts its checks, so its own stall makes nobody silent.
 
+An independent test found the threshold at 4.75 s, since the check that sends the ping was counted. It is now 5 to 5.25 s.
+
 **Rejected.** Ending the epoch after 5 s would cost every stalled client a log entry and its backlog, also outside matches.
 
 **Cost.** A message between nodes, which the leader requests only for arenas of engine 5. A session that was opened before the engine's upgrade reports nothing until its next epoch.

@@ -12,9 +12,9 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kCheckInterval = 250ms;
-/// With the second before its ping, a client is silent after 5 s. The count keeps a stalled relay
-/// from reporting its clients.
-constexpr uint32_t kSilentCheckCount = 4s / kCheckInterval;
+/// With the second before its ping, a client is silent after 5 s. The first check sends that ping.
+/// The count keeps a stalled relay from reporting its clients.
+constexpr uint32_t kSilentCheckCount = 1 + 4s / kCheckInterval;
 /// An open waits this long for an election, so that it proceeds as soon as there is a leader.
 constexpr Duration kLeaderTimeout = 1s;
 constexpr Duration kOpenTimeout = 3s;

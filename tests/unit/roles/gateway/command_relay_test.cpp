@@ -132,6 +132,14 @@ TEST_F(CommandRelayTest, ReportsALongSilenceAndItsEndButNoIdlenessOrBriefStall) 
   EXPECT_FALSE(changes[1].is_silent());
   student.submit_command(1, valid_payload);
   EXPECT_THAT(collect_events(student), ElementsAre("saved 1 in 10001 at 101"));
+
+  // Each of these silences of just under 5 s has another phase to the relay's checks.
+  for (uint64_t sequence = 2; sequence < 8; ++sequence) {
+    student.submit_command(sequence, valid_payload);
+    simulation.run_for(10ms);
+    pause_machine(client_machine, 4950ms);
+  }
+  EXPECT_EQ(changes.size(), 2);
 }
 
 TEST_F(CommandRelayTest, OnlyTeachersMaySendTeacherCommands) {

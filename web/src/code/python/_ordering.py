@@ -20,7 +20,10 @@ _BUILT_IN_KEY_TYPES = {bool, int, float, str, tuple, list}
 
 def check_key(key: object) -> object:
     """Raises TypeError for an unhashable `key`, which an ordered dictionary would accept."""
-    if not isinstance(key, range):  # Hashable in CPython, but not in MicroPython.
+    if type(key) is tuple:
+        for item in key:
+            check_key(item)
+    elif not isinstance(key, range):  # Hashable in CPython, but not in MicroPython.
         hash(key)
     return key
 
