@@ -11,6 +11,6 @@ Two sources must still agree. A router's replica id is its node id, so the verif
 
 **Cost.** The views stall for over 1 s, and then have one more hop.
 
-**Still open.** Routers relay no sensor readings. A router that reaches no replica needs two other routers, since one would be a single source.
+**Still open.** Routers relay no sensor readings (`SensorReadingsResumeIfAnotherRouterReachesTheSimulators`). A router that reaches no replica needs two other routers, since one would be a single source.
 
 **Test.** `UnreachableReplicas.ViewsResumeIfAnotherRouterReachesTheSimulators` and `ViewsResumeIfTwoOtherRoutersReachAllSimulators`.

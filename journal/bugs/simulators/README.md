@@ -10,6 +10,7 @@ Replicas, suspension and admission.
 - [A join returned without a rover if the arena was suspended at that moment](bug-claim-in-suspended-arena.md)
 - [Jitter, or one slow arena, closed admission while cores were free](bug-delay-closes-admission.md)
 - [Three gaps that the calmer control loops left](bug-eviction-gaps.md)
+- [A returning node exceeded the limit on evictions and noisy marks](bug-returning-outlier-exceeds-limit.md)
 - [A slow arena stalled for up to half a minute after all nodes restarted (partly fixed)](bug-long-replay-after-restart.md)
 - [Above 64 nodes, arenas stopped beside a drained simulator](bug-drained-simulator-has-no-link.md)
 - [A second fault stops views while no router reaches two simulators](bug-gaps-in-moves-from-unreachable-simulators.md)

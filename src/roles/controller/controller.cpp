@@ -486,7 +486,11 @@ Instant Controller::poll() {
       leadership_->earliest_update_time =
           now + std::min(kSparseUpdateInterval, kSparseUpdateGapPerNode * std::ssize(nodes_));
     }
-    cluster_.publish_map(make_map());
+    pb::ClusterMap map = make_map();
+    if (outliers_.enforce_limits(map)) {
+      map = make_map();
+    }
+    cluster_.publish_map(std::move(map));
     for (auto& queries = leadership_->report_queries; has_complete_reports(); queries.pop_front()) {
       answer_partition_query(queries.front().gateway_id, queries.front().query);
     }

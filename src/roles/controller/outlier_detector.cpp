@@ -48,6 +48,27 @@ Duration get_backoff(Duration duration_min, uint32_t relapse_count) {
   return duration_min * (1 << std::min(relapse_count, kReturnDoublingsMax));
 }
 
+/// Returns the nodes that are in service.
+auto group_nodes_by_role(const pb::ClusterMap& map) {
+  std::map<pb::NodeRole, std::vector<const pb::NodeEntry*>> roles;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    if (node.is_alive() && !node.is_draining()) {
+      roles[node.description().role()].push_back(&node);
+    }
+  }
+  return roles;
+}
+
+/// A third is one of three zones.
+size_t get_evicted_count_max(size_t node_count) {
+  return std::min((node_count + 2) / 3, node_count - 1);
+}
+
+/// Rounding up marks two of four simulators, and only a second mark moves a replica.
+size_t get_noisy_count_max(pb::NodeRole role, size_t node_count) {
+  return (node_count + (role == pb::NODE_ROLE_SIMULATOR ? 2 : 0)) / 3;
+}
+
 void end_eviction(NodeId node_id, pb::Eviction& eviction) {
   record_coverage("controller.eviction_ended");
   spdlog::info("node_id={} is no longer evicted", node_id);
@@ -105,14 +126,8 @@ void OutlierDetector::write_eviction(pb::NodeEntry& node) const {
 
 bool OutlierDetector::update_evictions(const pb::ClusterMap& map, Instant now) {
   deadline_ = nodes_.empty() ? kNever : now + kExpiryCheckInterval;
-  std::map<pb::NodeRole, Nodes> roles;
-  for (const pb::NodeEntry& node : map.nodes()) {
-    if (node.is_alive() && !node.is_draining()) {
-      roles[node.description().role()].push_back(&node);
-    }
-  }
   bool has_changed = false;
-  for (const auto& [role, nodes] : roles) {
+  for (const auto& [role, nodes] : group_nodes_by_role(map)) {
     const bool marks_noisy_nodes =
         map.cluster_version() >= kSecondClusterVersion &&
         (role == pb::NODE_ROLE_SEQUENCER || role == pb::NODE_ROLE_SIMULATOR);
@@ -125,6 +140,45 @@ bool OutlierDetector::update_evictions(const pb::ClusterMap& map, Instant now) {
   }
   updated_at_ = now;
   return expire_evictions(now) || has_changed;
+}
+
+bool OutlierDetector::enforce_limits(const pb::ClusterMap& map) {
+  bool has_changed = false;
+  for (const auto& [role, nodes] : group_nodes_by_role(map)) {
+    for (size_t count = count_evictions(nodes); count > get_evicted_count_max(nodes.size());
+         --count) {
+      has_changed |= end_oldest_eviction(nodes, kNever);
+    }
+    const auto role_size = static_cast<size_t>(std::ranges::count(
+        map.nodes(), role, [](const pb::NodeEntry& node) { return node.description().role(); }));
+    // A third of the nodes in service is rounded up, so that a peer's restart rarely ends a mark.
+    has_changed |= limit_noisy_nodes(
+        nodes, std::min((nodes.size() + 2) / 3, get_noisy_count_max(role, role_size)));
+  }
+  return has_changed;
+}
+
+size_t OutlierDetector::count_evictions(const Nodes& nodes) const {
+  return static_cast<size_t>(std::ranges::count_if(nodes, [this](const pb::NodeEntry* node) {
+    const auto entry = nodes_.find({node->description().node_id()});
+    return entry != nodes_.end() && entry->second.eviction.reason() != pb::EVICTION_REASON_NONE;
+  }));
+}
+
+bool OutlierDetector::limit_noisy_nodes(const Nodes& nodes, size_t count_max) {
+  std::vector<std::pair<float, NodeId>> shares;
+  for (const pb::NodeEntry* node : nodes) {
+    if (const auto entry = nodes_.find({node->description().node_id()});
+        entry != nodes_.end() && entry->second.eviction.is_noisy()) {
+      shares.emplace_back(entry->second.mean_stall_share, entry->first);
+    }
+  }
+  std::ranges::sort(shares);
+  for (size_t index = 0; index + count_max < shares.size(); ++index) {
+    const NodeId node_id = shares[index].second;
+    set_noisy(node_id, nodes_.at(node_id).eviction, false);
+  }
+  return shares.size() > count_max;
 }
 
 OutlierDetector::Symptoms OutlierDetector::get_symptoms(const pb::NodeEntry& node,
@@ -169,14 +223,9 @@ bool OutlierDetector::update_role(const Nodes& nodes, bool evicts_for_stalls, Ro
                                   Instant now) {
   std::vector<Symptoms> all_symptoms;
   std::map<uint64_t, size_t> cpu_set_sizes;
-  size_t evicted_count = 0;
   for (const pb::NodeEntry* node : nodes) {
     all_symptoms.push_back(get_symptoms(*node, now));
     ++cpu_set_sizes[node->load().cpu_set_id()];
-    const auto health = nodes_.find({node->description().node_id()});
-    evicted_count +=
-        health != nodes_.end() && health->second.eviction.reason() != pb::EVICTION_REASON_NONE ? 1
-                                                                                               : 0;
   }
   // The lower median of all nodes is the upper median of an outlier's peers.
   Symptoms median;
@@ -186,12 +235,9 @@ bool OutlierDetector::update_role(const Nodes& nodes, bool evicts_for_stalls, Ro
     std::ranges::nth_element(all_symptoms, middle, {}, field);
     median.*field = (*middle).*field;
   }
-  // A third is one of three zones.
-  const size_t evicted_count_max = std::min((nodes.size() + 2) / 3, nodes.size() - 1);
-  bool has_changed = evicted_count > evicted_count_max;
-  for (; evicted_count > evicted_count_max; --evicted_count) {
-    end_oldest_eviction(nodes, kNever);
-  }
+  const size_t evicted_count_max = get_evicted_count_max(nodes.size());
+  size_t evicted_count = count_evictions(nodes);
+  bool has_changed = false;
   const auto mean_weight =
       static_cast<float>(to_milliseconds(std::min(now - updated_at_, kExpiryCheckInterval)) /
                          to_milliseconds(kMeanWindow));
@@ -301,17 +347,17 @@ bool OutlierDetector::update_noisy_nodes(const Nodes& nodes, RoleHistory& histor
       quietest = entry;
     }
   }
-  // Rounding up marks two of four simulators, and only a second mark moves a replica.
-  const bool is_simulator = nodes.front()->description().role() == pb::NODE_ROLE_SIMULATOR;
-  const size_t third_count = (nodes.size() + (is_simulator ? 2 : 0)) / 3;
   // Saturated sequencers need all their peers.
-  const size_t noisy_count_max = history.saturated_at > now - kRelapseWindow ? 0 : third_count;
+  const size_t noisy_count_max =
+      history.saturated_at > now - kRelapseWindow
+          ? 0
+          : get_noisy_count_max(nodes.front()->description().role(), nodes.size());
   if (candidate != nodes_.end() && noisy_count < noisy_count_max) {
     set_noisy(candidate->first, candidate->second.eviction, true);
     return true;
   }
   if (quietest != nodes_.end() &&
-      (noisy_count > (noisy_count_max == 0 ? 0 : (nodes.size() + 2) / 3) ||
+      (noisy_count_max == 0 ||
        (candidate != nodes_.end() &&
         candidate->second.mean_stall_share >
             std::max(kNoisyShareMin,

@@ -28,6 +28,9 @@ class OutlierDetector {
   [[nodiscard]] Instant get_deadline() const { return deadline_; }
   /// Returns true if an eviction has changed.
   bool update_evictions(const pb::ClusterMap& map, Instant now);
+  /// Ends the evictions and noisy marks that exceed the limits for the nodes of `map`, as after a
+  /// node has left or returned. Returns true after a change.
+  bool enforce_limits(const pb::ClusterMap& map);
   /// Leaves the entry of a node unchanged unless that is noisy or has recent evictions.
   void write_eviction(pb::NodeEntry& node) const;
 
@@ -68,6 +71,10 @@ class OutlierDetector {
   /// `nodes` are those of one role that are in service. Returns true after a change.
   bool update_role(const Nodes& nodes, bool evicts_for_stalls, RoleHistory& history, Instant now);
   bool update_noisy_nodes(const Nodes& nodes, RoleHistory& history, Instant now);
+  /// Clears the marks of the quietest among `nodes` until `count_max` remain. Returns true after a
+  /// change.
+  bool limit_noisy_nodes(const Nodes& nodes, size_t count_max);
+  [[nodiscard]] size_t count_evictions(const Nodes& nodes) const;
   /// Follows the series of stalls of `health`, and records it in `history` if it was short.
   static void track_stalls(NodeHealth& health, bool is_outlier, float stall_share,
                            RoleHistory& history, Instant now);

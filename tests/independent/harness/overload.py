@@ -8,6 +8,7 @@ import signal
 import time
 
 from client.http_api import send_request
+from harness.cluster import Cluster
 from harness.faults import Faults, name_calls
 from harness.scenario import FaultScenario
 from harness.workload import cancel_tasks
@@ -18,6 +19,17 @@ EVICTION_WAIT_S = 8
 HEAVY_ARENA_COUNT = 8
 HEAVY_SCENE = {"kind": "pile", "bodies": 2000}
 SURGE_DURATION_S = 4
+METRICS_PORT = 7104
+
+
+class OverloadCluster(Cluster):
+    def write_configuration(self, node_id):
+        super().write_configuration(node_id)
+        if node_id in self.simulators:
+            with self.get_configuration_path(node_id).open("a") as file:
+                file.write(
+                    f'[metrics]\nlisten_address = "{self.subnet}.{node_id}:{METRICS_PORT}"\n'
+                )
 
 
 class OverloadFaults(Faults):
@@ -31,7 +43,8 @@ class OverloadFaults(Faults):
         calls += [(self.slow_role, role) for role in ("sequencers", "simulators")]
         self.random.shuffle(calls)
         calls += [(self.surge_arenas, role) for role in ("leader", "simulator")]
-        return name_calls(calls + [(self.slow_nodes_in_turn, "simulators")])
+        calls += [(self.slow_nodes_in_turn, role) for role in ("simulators", "sequencers")]
+        return name_calls(calls)
 
     def list_roles(self):
         cluster = self.cluster
@@ -55,16 +68,19 @@ class OverloadFaults(Faults):
         return node_ids
 
     async def list_noisy_nodes(self):
-        """A marked node that returns exceeds the limit until the controller's next comparison."""
-        node_ids = set()
-
-        async def find_excessive_marks():
-            nonlocal node_ids
-            node_ids = await self.fetch_warning_node_ids("noisy")
-            return sorted(node_ids) if self.exceeds_third_of_a_role(node_ids) else None
-
-        await self.observer.wait_until_resolved("eviction", "limit on marks", find_excessive_marks)
+        node_ids = await self.fetch_warning_node_ids("noisy")
+        is_excessive = self.exceeds_third_of_a_role(node_ids)
+        self.record.add_expectation("eviction", f"too many noisy: {node_ids}", False, is_excessive)
         return node_ids
+
+    async def find_missing_mark(self):
+        """Reads the metrics, because the warning of an eviction hides that of a mark."""
+        for node_id in self.cluster.simulators:
+            url = f"http://{self.cluster.subnet}.{node_id}:{METRICS_PORT}"
+            _, body = await send_request(url, "GET", "/metrics", "")
+            if re.search(rb"^tickarena_noisy(\{.*\})? 1$", body, re.MULTILINE):
+                return None
+        return "no simulator is noisy"
 
     async def wait_for_warnings(self, node_ids, is_stalling=True):
         """Waits until `node_ids` are evicted or, if they are stalling simulators, noisy."""
@@ -116,10 +132,17 @@ class OverloadFaults(Faults):
             await self.observer.wait_for_progress()
 
     async def slow_nodes_in_turn(self, role):
-        """Each node exceeds the median, unlike in slow_role(), so the limit on marks applies."""
+        """Each node exceeds the median, unlike in slow_role(), so the limits apply to the second.
+
+        A mark is required, because the mean of a minute yields one on a busy machine too.
+        """
         for node_id in self.random.sample(getattr(self.cluster, role), 2):
             async with self.stall_nodes([node_id]):
                 await self.wait_for_warnings([node_id])
+                if role == "simulators":
+                    await self.observer.wait_until_resolved(
+                        "eviction", "noisy mark", self.find_missing_mark
+                    )
         await self.observer.wait_for_progress()
 
     async def flap_node(self, role):
@@ -173,4 +196,4 @@ class OverloadFaults(Faults):
 
 
 class OverloadScenario(FaultScenario):
-    faults_class = OverloadFaults
+    cluster_class, faults_class = OverloadCluster, OverloadFaults

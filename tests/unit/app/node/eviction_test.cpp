@@ -196,6 +196,65 @@ TEST(NoisySimulators, TwoSlowOnesShareNoArenaInASmallOrUnfinalizedCluster) {
   }
 }
 
+/// One node is slow and stops, a peer becomes slow, and the first one returns.
+class ReturningOutlier : public testing::Test {
+ protected:
+  static bool has_noisy_mark(const pb::NodeEntry* node) { return node->eviction().is_noisy(); }
+
+  /// Returns the highest number of live nodes for which `is_marked` holds in any one map.
+  static ptrdiff_t count_marks_max(const dst::ClusterShape& shape, NodeRole role,
+                                   bool (*is_marked)(const pb::NodeEntry*)) {
+    ClassroomCluster test{1, shape, 1};
+    const ClusterClient& cluster =
+        test.cluster.select_nodes(NodeRole::kGateway)[0]->node->get_cluster();
+    const auto is_live_and_marked = [&](const dst::SimulatedNode* node) {
+      const pb::NodeEntry* entry = cluster.find_node(node->config.node_id);
+      return entry->is_alive() && is_marked(entry);
+    };
+    const auto stall_until_marked = [&](const dst::SimulatedNode* node) {
+      node->machine->start_throttling(35ms, 50ms);
+      test.run_until([&] { return is_live_and_marked(node); });
+    };
+    const ClassroomCluster::Nodes nodes = test.cluster.select_nodes(role);
+    dst::SimulatedNode* returning = nodes.back();
+    stall_until_marked(returning);
+    returning->machine->stop_throttling();
+    returning->machine->kill_process();
+    stall_until_marked(nodes.front());
+    test.cluster.start_node(*returning);
+    ptrdiff_t count_max = 0;
+    for (int step = 0; step < 2'000; ++step) {
+      test.simulation.run_for(1ms);
+      count_max = std::max(count_max, std::ranges::count_if(nodes, is_live_and_marked));
+    }
+    EXPECT_TRUE(cluster.find_node(returning->config.node_id)->is_alive());
+    return count_max;
+  }
+};
+
+TEST_F(ReturningOutlier, NoMapHasTwoOfThreeSequencersEvicted) {
+  EXPECT_EQ(count_marks_max({}, NodeRole::kSequencer, is_evicted), 1);
+}
+
+TEST_F(ReturningOutlier, NoMapHasTwoOfThreeSimulatorsNoisy) {
+  EXPECT_EQ(count_marks_max({}, NodeRole::kSimulator, has_noisy_mark), 1);
+}
+
+TEST_F(ReturningOutlier, NoMapHasTwoOfFourSequencersNoisy) {
+  EXPECT_EQ(count_marks_max({.sequencer_count = 4}, NodeRole::kSequencer, has_noisy_mark), 1);
+}
+
+TEST_F(Eviction, SecondSlowSequencerOfThreeIsEvictedOnlyAfterTheFirstReturns) {
+  leader->machine->start_throttling(35ms, 50ms);
+  test.run_until([&] { return has_eviction(leader); });
+  leader->machine->stop_throttling();
+  test.simulation.run_for(1s);
+  dst::SimulatedNode* successor = find_leader();
+  successor->machine->start_throttling(35ms, 50ms);
+  test.run_until([&] { return has_eviction(successor); });
+  EXPECT_FALSE(has_eviction(leader));
+}
+
 TEST_F(Eviction, LeadershipStaysWithTheSuccessorWhenAnEvictionEnds) {
   leader->machine->start_throttling(35ms, 50ms);
   test.simulation.run_for(1s);

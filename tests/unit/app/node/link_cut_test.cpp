@@ -210,6 +210,26 @@ TEST_F(UnreachableReplicas, ViewsResumeIfAnotherRouterReachesTheSimulators) {
   expect_frames();
 }
 
+/// Known issue U27: routers relay frames to each other, but no sensor readings.
+TEST_F(UnreachableReplicas, SensorReadingsResumeIfAnotherRouterReachesTheSimulators) {
+  std::vector<const client::ViewSession*> views;
+  for (const RecordingStudent* student : test_.students) {
+    // NativeClient has no sensor interface.
+    auto& view = const_cast<client::ViewSession&>(student->client.get_view_session());
+    view.set_sensor(protocol::SensorSettings{});
+    views.push_back(&view);
+  }
+  const auto has_current_reading = [](const client::ViewSession* view) {
+    return view->find_reading() != nullptr;
+  };
+  test_.run_until([&] { return std::ranges::all_of(views, has_current_reading); });
+  routers_.pop_back();
+  cut_simulators(2);
+  ASSERT_TRUE(test_.are_all_students_live());
+  const bool have_readings = std::ranges::all_of(views, has_current_reading);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(have_readings), "have_readings");
+}
+
 TEST_F(UnreachableReplicas, ViewsResumeIfTwoOtherRoutersReachAllSimulators) {
   test_.cluster.add_node(NodeRole::kRouter);
   test_.simulation.run_for(2s);
