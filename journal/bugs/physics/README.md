@@ -73,5 +73,6 @@ The stepper, the world and scenes.
 - [The clients' rays passed through a seam](bug-view-ray-through-seam.md)
 - [A heavy ball on a chain gained energy at a wall](bug-wrecking-ball-gains-energy.md)
 - [A student whose device was silent won a round of sumo](bug-silent-student-wins.md)
+- [The limit of 16 held bodies counted commands](bug-hold-limit-counts-entries.md)
 - [A cleared student was eliminated from a round that newcomers could join](bug-cleared-student-eliminated.md)
 - [An exported scene lost a team's area](bug-export-loses-team-area.md)

@@ -8,4 +8,7 @@
 
 **Regression.** An independent test found that **Remove** then left a cleared student playing, because only the removal of a rover withdrew a player. It now withdraws one without a rover too.
 
-**Cost.** Engine 5 changes. Like an offline student, a cleared one keeps a race running until its time limit, **End round** or **Remove**. **Tests.** `MatchTest.ClearedStudent*`.
+**Second regression.** The same test found that a cleared student kept a race running after all others had finished. Once a player has finished, players without a rover no longer count.
+Eliminating cleared students in every race was rejected, because they could not return while the others still drive.
+
+**Cost.** Engine 5 changes. **Tests.** `MatchTest.ClearedStudent*`.

@@ -506,6 +506,22 @@ CommandStatus CommandExecutor::check_creation(const FlatMap<Id, ParticipantId>& 
   return owned_count < quota ? kOk : kQuotaExceeded;
 }
 
+uint32_t CommandExecutor::count_other_holds(const HoldKey& key) const {
+  const bool counts_bodies = state_.engine.get_version() >= 5;
+  uint32_t hold_count = 0;
+  BodyId previous_id;
+  for (const auto& entry : state_.holds.get_entries_from({.sender = key.sender})) {
+    if (entry.key.sender != key.sender) {
+      break;
+    }
+    if (!counts_bodies || (entry.key.body_id != key.body_id && entry.key.body_id != previous_id)) {
+      ++hold_count;
+    }
+    previous_id = entry.key.body_id;
+  }
+  return hold_count;
+}
+
 CommandExecutor::Outcome CommandExecutor::set_hold(const HoldKey& key, const Hold& hold) {
   // A sender's force and drag on one body replace each other, so that their sum is within
   // kForceMax.
@@ -514,9 +530,7 @@ CommandExecutor::Outcome CommandExecutor::set_hold(const HoldKey& key, const Hol
                         key.kind == HoldKind::kForce ? HoldKind::kDrag : HoldKind::kForce});
   }
   if (!state_.holds.contains(key)) {
-    const auto later_holds = state_.holds.get_entries_from({.sender = key.sender});
-    if (later_holds.size() >= kHoldsPerParticipantMax &&
-        later_holds[kHoldsPerParticipantMax - 1].key.sender == key.sender) {
+    if (count_other_holds(key) >= kHoldsPerParticipantMax) {
       return unexpected(kQuotaExceeded);
     }
     if (state_.holds.get_size() >= kHoldCountMax) {

@@ -67,6 +67,9 @@ class CommandExecutor {
   [[nodiscard]] CommandStatus check_creation(const FlatMap<Id, ParticipantId>& owners,
                                              uint32_t quota) const;
 
+  /// Counts the other bodies that the sender of the new `key` holds; before engine 5, all its
+  /// holds.
+  [[nodiscard]] uint32_t count_other_holds(const HoldKey& key) const;
   Outcome set_hold(const HoldKey& key, const Hold& hold);
   /// Returns false if a body or joint did not fit.
   bool restore_scene(const Scene& scene, const WorldState& previous_state);

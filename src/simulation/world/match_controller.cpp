@@ -352,8 +352,17 @@ bool MatchController::has_only_inactive_players() const {
   const auto is_waiting = [](const Player& player) {
     return player.status == PlayerStatus::kWaiting;
   };
+  // A cleared student plays without a rover, and delays nobody who has finished.
+  const auto has_finished = [](const Player& player) {
+    return player.status == PlayerStatus::kFinished && !player.is_inherited();
+  };
+  const auto plays_with_rover = [&](const Player& player) {
+    return player.is_playing() && state_.ownership.rovers.contains(player.id);
+  };
   return !players.empty() && !players.front().is_inherited() &&
-         std::ranges::none_of(players, &Player::is_playing) &&
+         std::ranges::none_of(players, plays_with_rover) &&
+         (std::ranges::none_of(players, &Player::is_playing) ||
+          std::ranges::any_of(players, has_finished)) &&
          !(admits_absent_students() && std::ranges::all_of(players, is_waiting));
 }
 

@@ -46,7 +46,7 @@ class MatchController {
   /// `can_join` in the first seconds of a running round, which a reconnection may take.
   [[nodiscard]] bool admits_absent_students() const;
   /// Returns true if the round has players of this arena, and none of them plays. While all of them
-  /// wait and may still enter, it returns false.
+  /// wait and may still enter, it returns false. Once one has finished, cleared ones do not count.
   [[nodiscard]] bool has_only_inactive_players() const;
 
   /// Sets the number, and the round and clock unless `event` has a round.

@@ -199,6 +199,27 @@ TEST_F(MatchTest, ClearedStudentIsEliminatedByTheirRemoval) {
   EXPECT_EQ(get_player(1).status, PlayerStatus::kEliminated);
 }
 
+TEST_F(MatchTest, ClearedStudentDoesNotKeepARaceRunningAfterTheOthersHaveFinished) {
+  for (const bool is_cleared_first : {true, false}) {
+    create_match(R"("phases": {"running": {"can_join": true}}, "rules": [
+        {"when": "player_counter", "value": 9, "actions": [{"type": "finish"}]}])");
+    start_round();
+    std::array<std::pair<uint32_t, Command>, 2> commands{
+        {{kApiSender.value, RemoveParticipantCommand{{1}, false}},
+         {kReferee, AdjustScoreCommand{.participant_id = {2}, .amount = 9}}}};
+    if (!is_cleared_first) {
+      std::ranges::reverse(commands);
+    }
+    for (const auto& [sender, command] : commands) {
+      ASSERT_EQ(get_phase(), Phase::kRunning);
+      ASSERT_EQ(send_command(sender, command), kOk);
+      run_ticks(2);
+    }
+    EXPECT_EQ(get_player(2).status, PlayerStatus::kFinished);
+    EXPECT_EQ(get_phase(), Phase::kFinished);
+  }
+}
+
 TEST_F(MatchTest, ClearedStudentCannotOutlastTheOthers) {
   for (const char* fields : {R"("remaining_players": 1)", R"("rules": [{"when": "player_counter",
          "value": 9, "actions": [{"type": "eliminate"}]}])"}) {

@@ -343,6 +343,23 @@ TEST_F(Rules, HeldForcesOfOneParticipantAreBounded) {
   EXPECT_EQ(push_object(kBen, 0), kOk);
 }
 
+TEST_F(Rules, DriveAndForceOnOneRoverCountAsOneHeldBody) {
+  load_scene(R"({"kind": "field", "bodies": 30})");
+  const DriveCommand drive{kOwnRover, to_fixed(0.1), to_fixed(0.1), kHoldTicksMax};
+  for (const ParticipantId sender : {kAda, kBen}) {
+    create_object(sender, ClaimRoverCommand{});
+    ASSERT_EQ(send_command(sender, make_push(kOwnRover, kHoldTicksMax)), kOk);
+    if (sender == kAda) {
+      ASSERT_EQ(send_command(sender, drive), kOk);
+    }
+    for (uint32_t index = 1; index < kHoldsPerParticipantMax; ++index) {
+      EXPECT_EQ(send_command(sender, make_push(BodyId{5 + index}, kHoldTicksMax)), kOk);
+    }
+    EXPECT_EQ(send_command(sender, make_push(BodyId{5}, kHoldTicksMax)), kQuotaExceeded);
+    EXPECT_EQ(send_command(sender, drive), kOk);
+  }
+}
+
 TEST_F(Rules, FullArenaRefusesSpawnsButAdmitsRovers) {
   load_scene(R"({"kind": "field", "bodies": 4999})");
   EXPECT_EQ(send_command(kAda, make_spawn()), kOk);
