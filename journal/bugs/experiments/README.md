@@ -30,6 +30,7 @@ Saves, exports, imports, forks and retention.
 - [Nothing said whose rovers an experiment shows](bug-replay-without-names.md)
 - [The manual misnamed what `history_hours` counts](bug-retention-counts-paused-ticks.md)
 - [After a clock correction, a save answered 201 and saved nothing](bug-save-after-clock-correction.md)
+- [Reads of the world omitted an acknowledged action](bug-stale-controls-after-action.md)
 - [A save or export reported the engine version from before its wait](bug-stale-engine-version-after-wait.md)
 - [A long transfer got no retry, and a join of an imported arena timed out](bug-transfer-retry-and-imported-join.md)
 - [A waiting arena refused results, exports, saves and forks](bug-waiting-arena-refuses-results.md)

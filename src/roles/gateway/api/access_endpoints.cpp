@@ -365,9 +365,9 @@ void AccessEndpoints::resolve_action(const CallPointer& call, const pb::SavedAct
     }));
   };
   const Tick tick{action.tick()};
-  verification_waiter_.wait_for_tick(
-      call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
-        if (verified_tick.value_or(Tick{}) >= tick) {
+  verification_waiter_.require_tick(
+      call->arena_id, tick, [=, this](const Result<pb::ArenaDescription>& arena) {
+        if (arena && arena->verified_tick() >= tick.value) {
           ReplayRequest request = make_replay_request(*call, tick);
           request.needs_events = true;
           replays_.read_world(call->claims, std::move(request), read_status, respond);
@@ -399,13 +399,13 @@ Result<void> AccessEndpoints::inspect_world(const CallPointer& call,
     }));
   };
   const Tick tick = get_current_tick(call->arena);
-  verification_waiter_.wait_for_tick(
-      call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
-        if (verified_tick) {
-          replays_.read_world(call->claims, make_replay_request(*call, *verified_tick), format,
-                              respond);
+  verification_waiter_.require_tick(
+      call->arena_id, tick, [=, this](const Result<pb::ArenaDescription>& arena) {
+        if (arena) {
+          replays_.read_world(call->claims, make_replay_request(*call, {arena->verified_tick()}),
+                              format, respond);
         } else {
-          respond(tl::unexpected(verified_tick.error()));
+          respond(tl::unexpected(arena.error()));
         }
       });
   return {};

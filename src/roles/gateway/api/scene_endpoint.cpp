@@ -61,7 +61,10 @@ void SceneEndpoint::load_scene(const Key& key, const pb::ArenaDescription& arena
     read_scene(std::max(upgrade_tick, get_stored_state_tick(arena)));
     return;
   }
-  verification_waiter_.wait_for_tick(key.first, upgrade_tick, read_scene);
+  verification_waiter_.require_tick(
+      key.first, upgrade_tick, [read_scene](const Result<pb::ArenaDescription>& newer_arena) {
+        read_scene(newer_arena.map([](const auto& value) { return Tick{value.verified_tick()}; }));
+      });
 }
 
 void SceneEndpoint::finish_load(const Key& key, const TokenClaims& owner, Result<Bytes> bytes) {

@@ -9,6 +9,13 @@ constexpr Duration kVerificationInterval = 2 * kTickPeriod;
 /// Covers the wake-up of a hibernated arena.
 constexpr Duration kVerificationTimeout = 5s;
 
+std::string_view explain_delay(pb::ArenaState state) {
+  if (state == pb::ARENA_STATE_HIBERNATED) {
+    return "; it is hibernated, so open it or keep it running";
+  }
+  return state == pb::ARENA_STATE_WAITING ? "; it is waiting for capacity" : "";
+}
+
 }  // namespace
 
 Tick get_current_tick(const pb::ArenaDescription& arena) {
@@ -41,23 +48,11 @@ VerificationWaiter::VerificationWaiter(Environment& environment, ArenaRequester&
   environment.add_poller(*this);
 }
 
-void VerificationWaiter::wait_for_tick(ArenaId arena_id, Tick tick, Callback callback) {
-  check_tick({.arena_id = arena_id,
-              .tick = tick,
-              .callback =
-                  [callback = std::move(callback)](const Result<pb::ArenaDescription>& arena) {
-                    callback(
-                        arena.map([](const auto& value) { return Tick{value.verified_tick()}; }));
-                  },
-              .deadline = environment_.get_time() + kVerificationTimeout});
-}
-
 void VerificationWaiter::require_tick(ArenaId arena_id, Tick tick, ArenaCallback callback) {
   check_tick({.arena_id = arena_id,
               .tick = tick,
               .callback = std::move(callback),
-              .deadline = environment_.get_time() + kVerificationTimeout,
-              .is_required = true});
+              .deadline = environment_.get_time() + kVerificationTimeout});
 }
 
 Instant VerificationWaiter::poll() {
@@ -80,20 +75,18 @@ void VerificationWaiter::check_tick(const Wait& wait) {
         const Instant now = environment_.get_time();
         if (verified_tick && *verified_tick < wait.tick && now < wait.deadline) {
           waits_.emplace_back(wait).next_check_time = now + kVerificationInterval;
-        } else if (verified_tick && *verified_tick < wait.tick && wait.is_required &&
+        } else if (verified_tick && *verified_tick < wait.tick &&
                    get_current_tick(response->arena()) > *verified_tick) {
-          const bool is_hibernated = response->arena().state() == pb::ARENA_STATE_HIBERNATED;
-          wait.callback(
-              make_error(ErrorCode::kUnavailable,
-                         "no two simulators have verified tick={} of arena_id={} yet{}", wait.tick,
-                         wait.arena_id,
-                         is_hibernated ? "; it is hibernated, so open it or keep it running" : ""));
-        } else if (verified_tick && wait.is_required) {
+          wait.callback(make_error(ErrorCode::kUnavailable,
+                                   "no two simulators have verified tick={} of arena_id={} yet{}",
+                                   wait.tick, wait.arena_id,
+                                   explain_delay(response->arena().state())));
+        } else if (verified_tick) {
           wait.callback(check_suspended_tick(response->arena(), wait.tick).map([&] {
             return response->arena();
           }));
         } else {
-          wait.callback(response.map([](const auto& inspected) { return inspected.arena(); }));
+          wait.callback(tl::unexpected(response.error()));
         }
       });
 }

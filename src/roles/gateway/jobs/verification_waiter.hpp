@@ -17,16 +17,13 @@ namespace tickarena {
 /// be one that crashes whatever runs it.
 class VerificationWaiter final : private Poller {
  public:
-  /// Gets the newest verified tick, which is lower than the awaited one after a timeout.
-  using Callback = std::function<void(Result<Tick>)>;
   /// Gets the description that ended the wait.
   using ArenaCallback = std::function<void(const Result<pb::ArenaDescription>&)>;
 
   VerificationWaiter(Environment& environment, ArenaRequester& requester);
 
-  void wait_for_tick(ArenaId arena_id, Tick tick, Callback callback);
-  /// As wait_for_tick(), but a timeout is kUnavailable unless the arena is suspended, or
-  /// hibernates with all its ticks verified.
+  /// A timeout is kUnavailable, unless the arena is suspended, or hibernates with all its ticks
+  /// verified. Only then is the description's verified_tick below `tick`.
   void require_tick(ArenaId arena_id, Tick tick, ArenaCallback callback);
 
  private:
@@ -36,7 +33,6 @@ class VerificationWaiter final : private Poller {
     ArenaCallback callback;
     Instant deadline;
     Instant next_check_time;
-    bool is_required = false;
   };
 
   Instant poll() override;

@@ -100,6 +100,34 @@ TEST_F(ReplayEndpoints, SceneOfAnUpgradedArenaHasItsPresentEngineVersion) {
   EXPECT_EQ(page_count, 2 * (physics::kEngineVersion - 1));
 }
 
+TEST_F(ReplayEndpoints, StateIsUnavailableUntilAnAcknowledgedActionIsVerified) {
+  set_tick_count(3);
+  for (const pb::ArenaState state : {pb::ARENA_STATE_WAITING, pb::ARENA_STATE_OVERLOADED}) {
+    description.set_state(state);
+    for (const std::string resource : {"controls", "objects", "scene/document"}) {
+      description.set_has_scheduled_next_tick(true);
+      EXPECT_EQ(call_api(teacher_token, "GET", "/v1/arenas/10001/" + resource).status, 503);
+    }
+  }
+  description.set_has_scheduled_next_tick(false);
+  for (const pb::ArenaState state : {pb::ARENA_STATE_WAITING, pb::ARENA_STATE_SUSPENDED}) {
+    description.set_state(state);
+    EXPECT_EQ(call_api(teacher_token, "GET", "/v1/arenas/10001/controls").json.at("tick"), 3);
+  }
+}
+
+TEST_F(ReplayEndpoints, SceneIsUnavailableUntilTheUpgradeIsVerified) {
+  world::Scene stored_scene = world::decode_scene(scene).value();
+  --stored_scene.engine_version;
+  scene = world::encode_scene(stored_scene);
+  set_tick_count(3);
+  description.set_state(pb::ARENA_STATE_OVERLOADED);
+  description.set_committed_tick(4);
+  description.set_engine_version(physics::kEngineVersion);
+  description.add_engine_upgrades()->set_tick(4);
+  EXPECT_EQ(call_api(teacher_token, "GET", "/v1/arenas/10001/scene").status, 503);
+}
+
 TEST_F(ReplayEndpoints, WholeClassGetsTheSceneWithoutAReplay) {
   gateway_machine.set_background_task_delay(500ms);
   std::vector<StreamId> stream_ids;
