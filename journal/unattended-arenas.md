@@ -9,7 +9,7 @@ The old test asserted exactly that: `ArenaStaysAwakeWhileWatchedOrMoving`.
 ## Decisions
 
 - The delay is 60 s with moving bodies, and stays 5 s at rest. Hibernation already ended on a verified tick, and
-  simulated time is counted in ticks, so no new state is stored. A new leader restarts the delay.
+  simulated time is counted in ticks, so no new state is stored. A new leader restarted the delay, [until 0.5.0](bugs/simulators/bug-hibernation-delay-restarts.md).
 - `keeps_running` means always. Rejected: "while bodies move", the rule of 0.1.0. Only simulators know whether
   a body moves, so a new leader could not tell which hibernated arenas to wake, and a checked box beside "Idle"
   looks broken. The cost is that an arena at rest ticks too, which the limit of three per teacher bounds.

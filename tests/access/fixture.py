@@ -18,7 +18,7 @@ from harness.cluster import CLIENT_PORT, Cluster
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TICKARENA", REPOSITORY / "build/release/bin/tickarena"))
 TIMEOUT_S = 60
-# After a change of leader and a failed link, an unused arena ticks for up to 65 s.
+# An unused arena whose viewers may be behind a failed link ticks for up to 65 s.
 HIBERNATION_TIMEOUT_S = 65 + TIMEOUT_S
 CONNECTION_ERROR, EPOCH_OPENED, ACKNOWLEDGEMENT, REFUSAL, EPOCH_ENDED = 3, 0x12, 0x13, 0x14, 0x15
 

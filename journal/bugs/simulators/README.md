@@ -15,7 +15,7 @@ Replicas, suspension and admission.
 - [Above 64 nodes, arenas stopped beside a drained simulator](bug-drained-simulator-has-no-link.md)
 - [A second fault stops views while no router reaches two simulators](bug-gaps-in-moves-from-unreachable-simulators.md)
 - [Arenas whose admission was taken back stayed awake](bug-held-arenas-are-unlogged.md)
-- [The manual omitted two delays of hibernation](bug-hibernation-delay-restarts.md)
+- [Leader changes and failed links restarted the delay of hibernation](bug-hibernation-delay-restarts.md)
 - [A leader change forgot the exits that suspend a large arena](bug-leader-change-forgets-interruptions.md)
 - [A leader change restarted the delay of a suspended arena's trial](bug-leader-change-restarts-trial-delay.md)
 - [Arenas that exceed the memory of simulators were not suspended](bug-memory-crashes-after-suspect-ticks.md)

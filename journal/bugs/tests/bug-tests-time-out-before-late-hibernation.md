@@ -9,7 +9,7 @@ was a simulator's, which had been relayed since the restart and was replaced by 
 Killing the leader and pausing a router for 3 s reproduces it every time; the eviction then takes 62 to 64 s.
 
 **Fix.** The waits that depend on a hibernation have `HIBERNATION_TIMEOUT_S`, the documented 65 s plus the usual timeout. They assert what they did.
-The product is unchanged. It could ignore the links of simulators here, but a router's link has the same effect.
+The product [was fixed later](../simulators/bug-hibernation-delay-restarts.md), for arenas that were unused before the change of leader and for the links of simulators.
 
 ## Not a race: HAProxy on too few cores
 

@@ -63,6 +63,7 @@ void Partition::apply_entry(const CommittedEntry& entry) {
   state_.begin_entry(entry.index, parsed);
   record_suspension_times(entry.index, parsed);
   record_interruptions(parsed);
+  record_hibernation_timers(parsed);
   save_ages_.add_entry(entry.term, parsed);
   if (!parsed.updates().empty()) {
     blobs_->get_pack_store().get_upload_pacer().record_tick();
@@ -104,6 +105,23 @@ void Partition::record_interruptions(const pb::SequencerEntry& parsed) {
       interruptions_[{record.arena_id()}] = record.replica_change().interruptions();
     } else if (record.has_hibernation() || record.has_suspension() || record.has_deletion()) {
       interruptions_.erase(ArenaId{record.arena_id()});
+    }
+  }
+}
+
+void Partition::record_hibernation_timers(const pb::SequencerEntry& parsed) {
+  for (const pb::ArenaUpdate& update : parsed.updates()) {
+    const ArenaId arena_id{update.arena_id()};
+    // Ticks may follow the deletion of their arena.
+    if (update.has_hibernation_timer() && state_.find_arena(arena_id) != nullptr) {
+      hibernation_timers_[arena_id] = update.hibernation_timer();
+    } else if (update.closes_tick()) {
+      hibernation_timers_.erase(arena_id);
+    }
+  }
+  for (const pb::ControlRecord& record : parsed.records()) {
+    if (record.has_hibernation() || record.has_suspension() || record.has_deletion()) {
+      hibernation_timers_.erase(ArenaId{record.arena_id()});
     }
   }
 }
@@ -151,7 +169,8 @@ void Partition::send_deletion_notice(ArenaId arena_id, LogIndex index,
 
 void Partition::on_leadership_gained(Term term) {
   leader_ = std::make_unique<PartitionLeader>(node_, partition_id_, term, state_, *blobs_,
-                                              suspension_times_, interruptions_, save_ages_);
+                                              suspension_times_, interruptions_,
+                                              hibernation_timers_, save_ages_);
   if (blobs_->get_pack_store().is_configured()) {
     offloader_ = std::make_unique<Offloader>(leader_->get_context());
   }
@@ -235,6 +254,7 @@ Result<void> Partition::load_snapshot(ByteView snapshot) {
   backfill_.audit_current_state();
   suspension_times_.clear();
   interruptions_.clear();
+  hibernation_timers_.clear();
   return state_.load_snapshot(snapshot);
 }
 

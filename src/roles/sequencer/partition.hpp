@@ -56,6 +56,7 @@ class Partition final : public StateMachine {
  private:
   void record_suspension_times(LogIndex index, const pb::SequencerEntry& parsed);
   void record_interruptions(const pb::SequencerEntry& parsed);
+  void record_hibernation_timers(const pb::SequencerEntry& parsed);
   /// Follows the application of `parsed`. A member whose WAL is full cannot append it.
   void send_deletion_notices(const CommittedEntry& entry, const pb::SequencerEntry& parsed) const;
   /// Sends nothing if the state, which has applied `index`, has the arena.
@@ -71,6 +72,7 @@ class Partition final : public StateMachine {
   PartitionState state_;
   SuspensionTimes suspension_times_;
   ArenaInterruptions interruptions_;
+  HibernationTimers hibernation_timers_;
   /// The log's end when this process applied its first entry. Entries up to it may be of any age.
   std::optional<LogIndex> replay_end_index_;
   SaveAgeTracker save_ages_{node_, state_, partition_id_};

@@ -29,8 +29,10 @@ PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Te
                                  const PartitionState& state, PartitionBlobs& blobs,
                                  const SuspensionTimes& suspension_times,
                                  const ArenaInterruptions& interruptions,
+                                 const HibernationTimers& hibernation_timers,
                                  const SaveAgeTracker& save_ages)
-    : context_{node, partition_id, term, state, blobs, suspension_times, interruptions},
+    : context_{node,  partition_id,     term,          state,
+               blobs, suspension_times, interruptions, hibernation_timers},
       arena_service_(context_, live_arenas_, archiver_, bulk_proposer_, save_ages, index_builder_),
       deadline_(node.environment.get_time()),
       load_measured_at_(deadline_) {

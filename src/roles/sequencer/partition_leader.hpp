@@ -23,7 +23,7 @@ class PartitionLeader final : public StateObserver {
   PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
                   const PartitionState& state, PartitionBlobs& blobs,
                   const SuspensionTimes& suspension_times, const ArenaInterruptions& interruptions,
-                  const SaveAgeTracker& save_ages);
+                  const HibernationTimers& hibernation_timers, const SaveAgeTracker& save_ages);
 
   /// Closes the partition's connections and fails its requests. Destruction must follow.
   void resign();

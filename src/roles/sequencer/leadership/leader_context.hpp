@@ -63,6 +63,8 @@ struct NodeContext {
 using SuspensionTimes = std::map<ArenaId, Instant>;
 /// The newest that this member applied for each awake arena. Not replicated either.
 using ArenaInterruptions = std::map<ArenaId, pb::Interruptions>;
+/// That of each awake arena's newest tick that this member applied, if it had one.
+using HibernationTimers = std::map<ArenaId, pb::HibernationTimer>;
 
 /// What the parts of a partition leader share. It lives for one term.
 struct LeaderContext {
@@ -73,6 +75,7 @@ struct LeaderContext {
   PartitionBlobs& blobs;
   const SuspensionTimes& suspension_times;
   const ArenaInterruptions& interruptions;
+  const HibernationTimers& hibernation_timers;
   /// Proposed at the next tick deadline. Each arena and connection adds a bounded number.
   google::protobuf::RepeatedPtrField<pb::ControlRecord> pending_records;
   /// The tick deadline of the entry that is being applied.

@@ -93,12 +93,19 @@ LiveArena::LiveArena(LeaderContext& context, const pb::ArenaRecord& arena)
       has_started_(arena.is_awake()),
       published_state_(get_state()),
       stopped_at_(context.get_suspension_time({arena.arena_id()})),
-      audience_(arena.is_awake() ? Audience::kInherited : Audience::kKnown),
+      audience_(arena.is_awake() ? pb::HibernationTimer::AUDIENCE_INHERITED
+                                 : pb::HibernationTimer::AUDIENCE_KNOWN),
       checkpointer_(context, arena, verifier_),
       supervisor_(context.node, arena, verifier_) {
   if (const auto entry = context.interruptions.find({arena.arena_id()});
       entry != context.interruptions.end()) {
     supervisor_.get_fault_attribution().inherit_interruptions(entry->second);
+  }
+  if (const auto entry = context.hibernation_timers.find({arena.arena_id()});
+      entry != context.hibernation_timers.end() && arena.is_awake()) {
+    first_unused_tick_ = {entry->second.start_tick()};
+    hibernation_tick_ = {entry->second.end_tick()};
+    audience_ = entry->second.audience();
   }
 }
 
@@ -148,7 +155,7 @@ void LiveArena::add_update(pb::SequencerEntry& entry, Instant now) {
     return;
   }
   if (!is_unused()) {
-    hibernation_tick_ = {};
+    first_unused_tick_ = hibernation_tick_ = {};
   }
   supervise(now);
   if (pending_change_ == PendingChange::kStop) {
@@ -251,16 +258,29 @@ bool LiveArena::is_held(Instant now) const {
          router_backlogs_.should_hold_tick(watcher_ids_, closed_tick_, now);
 }
 
+void LiveArena::advance_hibernation_timer(pb::ArenaUpdate& update) {
+  if (first_unused_tick_ == Tick{}) {
+    first_unused_tick_ = closed_tick_.next();
+  }
+  // The offset keeps the arenas of classes that end together from checkpointing together.
+  const SequencerOptions& options = context_.node.options;
+  const uint64_t offset = mix_bits(arena_.arena_id()) % options.hibernation_delay_ticks;
+  const Tick tick{offset +
+                  (is_idle_ && audience_ != pb::HibernationTimer::AUDIENCE_CUT_OFF
+                       ? closed_tick_.value + options.hibernation_delay_ticks
+                       : first_unused_tick_.value - 1 + options.moving_hibernation_delay_ticks)};
+  hibernation_tick_ = hibernation_tick_ == Tick{} ? tick : std::min(hibernation_tick_, tick);
+  if (context_.node.cluster.get_version() >= kSecondClusterVersion) {
+    pb::HibernationTimer& timer = *update.mutable_hibernation_timer();
+    timer.set_start_tick(first_unused_tick_.value);
+    timer.set_end_tick(hibernation_tick_.value);
+    timer.set_audience(audience_);
+  }
+}
+
 void LiveArena::close_tick(pb::ArenaUpdate& update, ProposedCommands& commands) {
   if (is_unused()) {
-    // The offset keeps the arenas of classes that end together from checkpointing together.
-    const SequencerOptions& options = context_.node.options;
-    const uint64_t offset = mix_bits(arena_.arena_id()) % options.hibernation_delay_ticks;
-    const uint64_t delay = is_idle_ && audience_ != Audience::kCutOff
-                               ? options.hibernation_delay_ticks
-                               : options.moving_hibernation_delay_ticks;
-    const Tick tick{closed_tick_.value + delay + offset};
-    hibernation_tick_ = hibernation_tick_ == Tick{} ? tick : std::min(hibernation_tick_, tick);
+    advance_hibernation_timer(update);
   }
   closed_tick_ = closed_tick_.next();
   update.set_closes_tick(true);
@@ -312,8 +332,8 @@ void LiveArena::on_replicas_changed() {
     }
     has_started_ = false;
     is_idle_ = false;
-    hibernation_tick_ = {};
-    audience_ = Audience::kKnown;
+    first_unused_tick_ = hibernation_tick_ = {};
+    audience_ = pb::HibernationTimer::AUDIENCE_KNOWN;
     // A suspension closes the ticks of scheduled commands.
     closed_tick_ = get_committed_tick(arena_);
     stopped_at_ = context_.node.environment.get_time();
@@ -381,9 +401,14 @@ void LiveArena::handle_message(NodeId node_id, pb::SimulatorMessage& message) {
 }
 
 void LiveArena::handle_disconnection(NodeId node_id, CloseReason reason) {
+  const auto is_simulator = [&] {
+    const pb::NodeEntry* node = context_.node.cluster.find_node(node_id);
+    return node != nullptr && node->description().role() == pb::NODE_ROLE_SIMULATOR;
+  };
   if (reason == CloseReason::kFailed &&
-      (audience_ == Audience::kInherited || std::ranges::count(watcher_ids_, node_id) != 0)) {
-    audience_ = Audience::kCutOff;
+      ((audience_ == pb::HibernationTimer::AUDIENCE_INHERITED && !is_simulator()) ||
+       std::ranges::count(watcher_ids_, node_id) != 0)) {
+    audience_ = pb::HibernationTimer::AUDIENCE_CUT_OFF;
     hibernation_tick_ = {};
   }
   remove_watcher(node_id);
@@ -394,7 +419,7 @@ void LiveArena::handle_disconnection(NodeId node_id, CloseReason reason) {
 void LiveArena::add_watcher(NodeId router_id, int64_t watched_at_ns) {
   if (std::ranges::count(watcher_ids_, router_id) == 0) {
     watcher_ids_.push_back(router_id);
-    audience_ = Audience::kKnown;
+    audience_ = pb::HibernationTimer::AUDIENCE_KNOWN;
   }
   send_revocations(router_id).set_watched_at_ns(watched_at_ns);
   send_status(router_id, published_state_);

@@ -69,15 +69,6 @@ class LiveArena {
 
  private:
   enum class PendingChange { kNone, kReplicas, kStop };
-  /// What the absence of watchers means.
-  enum class Audience : uint8_t {
-    kKnown,
-    /// The arena was awake under an earlier leader, and no router has watched it here yet.
-    kInherited,
-    /// A link has failed, behind which its class may wait. It hibernates as late as a moving arena,
-    /// so that the class keeps its replicas and its admission.
-    kCutOff,
-  };
 
   /// Returns true if `node_id` hosts the replica that `message` names, in this log generation.
   template <typename Message>
@@ -96,6 +87,8 @@ class LiveArena {
   /// is shed: it hibernates, and keeps its position in the queue.
   [[nodiscard]] bool is_shed() const;
   [[nodiscard]] bool is_held(Instant now) const;
+  /// Adds the timer to the `update` that closes the next tick of the unused arena.
+  void advance_hibernation_timer(pb::ArenaUpdate& update);
   void close_tick(pb::ArenaUpdate& update, ProposedCommands& commands);
   void update_overload(bool was_held);
   pb::ArenaRevocations& send_revocations(NodeId router_id);
@@ -129,9 +122,10 @@ class LiveArena {
   /// While the arena has sessions.
   Duration mean_tick_cost_{};
   int cost_report_count_ = 0;
-  /// While the arena is unused: the tick from which it hibernates. Otherwise 0.
+  /// The fields of pb::HibernationTimer. The ticks are 0 while the arena is in use.
+  Tick first_unused_tick_;
   Tick hibernation_tick_;
-  Audience audience_;
+  pb::HibernationTimer::Audience audience_;
   /// Saves reading the record's properties in every tick.
   bool has_newest_engine_ = false;
 

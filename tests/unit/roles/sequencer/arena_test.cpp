@@ -5,8 +5,11 @@
 namespace tickarena {
 namespace {
 
+using testing::AllOf;
+using testing::Ge;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Le;
 using testing::SizeIs;
 
 TEST_F(Experiments, SavingIsIdempotentAcrossLeadersAndNeedsVerifiedTicks) {
@@ -181,17 +184,96 @@ TEST_F(Arenas, MovingArenaHibernatesOneMinuteAfterItsLastClient) {
   EXPECT_GT(count_verified_ticks(1s), 50);
 }
 
-TEST_F(Arenas, LeaderChangeRestartsTheHibernationDelay) {
-  start_cluster();
-  watch_arena();
-  simulation.run_for(100ms);
-  get_gateway().set_watched(wait_for_leader(), arena_id, false);
+class HibernationDelay : public SequencerFixture {
+ protected:
+  void start_watched_arena(bool is_idle) {
+    options.hibernation_delay_ticks = SequencerOptions{}.hibernation_delay_ticks;
+    start_cluster();
+    watch_arena();
+    for (const auto& [node_id, simulator] : simulators) {
+      simulator->is_idle = is_idle;
+    }
+    simulation.run_for(1s);
+  }
+
+  void unwatch_arena() { get_gateway().set_watched(wait_for_leader(), arena_id, false); }
+
+  void restart_leader() {
+    const NodeId leader_id = wait_for_leader();
+    get_machine(leader_id).kill_process();
+    simulation.run_for(1s);
+    start_node(leader_id);
+  }
+
+  void fail_links(NodeId node_id) {
+    simulation.get_network().set_isolated(get_machine(node_id).get_host(), true);
+    simulation.run_for(3s);
+    simulation.get_network().set_isolated(get_machine(node_id).get_host(), false);
+  }
+
+  /// Returns the simulated time from `first_tick` to the hibernation, in whole seconds.
+  uint64_t measure_delay_s(uint64_t first_tick) {
+    wait_until([&] { return branches.contains("sequencer.hibernation"); }, 130s);
+    return (inspect_arena().committed_tick() - first_tick) / kTicksPerSecond;
+  }
+};
+
+TEST_F(HibernationDelay, ContinuesThroughLeaderChangesRestartsAndFailedLinks) {
+  start_watched_arena(/*is_idle=*/false);
+  const uint64_t first_tick = inspect_arena().committed_tick();
+  unwatch_arena();
+  simulation.run_for(15s);
+  restart_leader();
+  simulation.run_for(15s);
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).cut_power();
+    start_node(node_id);
+  }
+  simulation.run_for(15s);
+  fail_links(kFirstSimulatorId);
+  fail_links(kGatewayId);
+  EXPECT_THAT(measure_delay_s(first_tick), AllOf(Ge(60), Le(65)));
+}
+
+TEST_F(HibernationDelay, OfAnIdleArenaContinuesThroughALeaderChangeAndAFailedLink) {
+  start_watched_arena(/*is_idle=*/true);
+  const uint64_t first_tick = inspect_arena().committed_tick();
+  unwatch_arena();
+  simulation.run_for(1s);
+  restart_leader();
+  fail_links(kGatewayId);
+  EXPECT_THAT(measure_delay_s(first_tick), AllOf(Ge(5), Le(10)));
+}
+
+TEST_F(HibernationDelay, OfACutOffClassContinuesThroughALeaderChange) {
+  start_watched_arena(/*is_idle=*/true);
+  const uint64_t first_tick = inspect_arena().committed_tick();
+  fail_links(kGatewayId);
+  simulation.run_for(20s);
+  restart_leader();
+  // The arena is watched until the link's timeout, which fail_links() exceeds.
+  EXPECT_THAT(measure_delay_s(first_tick), AllOf(Ge(60), Le(68)));
+}
+
+TEST_F(HibernationDelay, IsNotInheritedOnceTheArenaWasUsedAgain) {
+  start_watched_arena(/*is_idle=*/false);
+  unwatch_arena();
   simulation.run_for(40s);
+  watch_arena();
+  simulation.run_for(1s);
+  const uint64_t first_tick = inspect_arena().committed_tick();
   get_machine(wait_for_leader()).kill_process();
-  simulation.run_for(59s);
-  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_LIVE);
-  simulation.run_for(7s);
-  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
+  simulation.run_for(30s);
+  fail_links(kGatewayId);
+  EXPECT_THAT(measure_delay_s(first_tick), AllOf(Ge(60), Le(65)));
+}
+
+TEST_F(HibernationDelay, OfAnInheritedIdleArenaIgnoresTheLinkOfASimulator) {
+  start_watched_arena(/*is_idle=*/true);
+  const uint64_t first_tick = inspect_arena().committed_tick();
+  restart_leader();
+  fail_links(kFirstSimulatorId);
+  EXPECT_THAT(measure_delay_s(first_tick), AllOf(Ge(5), Le(10)));
 }
 
 class CutOffClass : public SequencerFixture, public testing::WithParamInterface<bool> {};
