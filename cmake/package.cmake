@@ -2,6 +2,7 @@
 install(FILES deploy/tickarena@.service DESTINATION lib/systemd/system)
 install(DIRECTORY deploy/grafana deploy/haproxy deploy/prometheus DESTINATION share/tickarena/deploy)
 install(DIRECTORY docs/ DESTINATION share/doc/tickarena)
+install(FILES CHANGELOG.md DESTINATION share/doc/tickarena)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/build/package)

@@ -14,6 +14,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [replication-lessons](replication-lessons.md): what lockstep games and replicated logs taught this design.
 - [environment-and-simulation](environment-and-simulation.md): where to cut between logic and I/O, so that a seed reproduces a cluster.
 - [simulation-schedules](simulation-schedules.md): why the sweep missed data loss, and what directed fault schedules found.
+- [slow-simulation-seed](slow-simulation-seed.md): a seed that took two CPU minutes, because of its joints.
 - [event-loop](event-loop.md): Asio, socket writes and a level-triggered epoll set.
 - [tls-records](tls-records.md): TLS libraries compared, and TLS 1.3 records without OpenSSL's record layer.
 - [shared-port](shared-port.md): port 443 for gateways and routers, without a proxy.

@@ -53,7 +53,7 @@ first: mask slow nodes instead of moving their work. The routers' writes are the
 
 1. At half the size, the smallest with over 64 nodes and shared hardware: where are the untraced 20 to 45 ms, by command, and what do five members change?
    Which host, the student's or the leader's, decides a slow command? What do the routers' 69 cores in the kernel do?
-2. At full size, on one cluster: what do this round's changes gain, and what breaks first above the full load?
+2. At full size, on one cluster: what do the changes since 0.4.0 gain, and what breaks first above the full load?
 
 ## Half the size: the untraced part
 

@@ -21,13 +21,14 @@ const scenes = {
     match: {
       ...match,
       counters: ["score", "lives"],
+      teams: [{ name: "Red", color: "#f0564f" }],
       zones: [{ name: "line", size: [0.02, 20], position: [0.5, 0] }],
       rules: [
         { when: "enter", body: "rover", zone: "line", actions: [{ type: "add" }] },
         { when: "player_counter", counter: "lives", value: -3, event: "Out" },
         { when: "team_counter", value: 3, actions: [{ type: "end_round" }] },
         { when: "clock", time_s: 0.9, actions: [{ type: "return_rovers" }] },
-        { when: "enter", body: "bob", zone: "line", actions: [{ type: "add" }] },
+        { when: "enter", body: "bob", zone: "line", actions: [{ type: "add", team: "Red" }] },
       ],
     },
   },

@@ -76,7 +76,7 @@ export interface Joint {
   /** In the frame of the respective body. */
   anchorA: Vector;
   anchorB: Vector;
-  /** False in the ticks of engine versions 1 to 3. */
+  /** False in the ticks of engine versions 1 to 4. */
   hasMotor: boolean;
 }
 

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "simulation/scene/scene_document.hpp"
 #include "simulation/world/world.hpp"
 
@@ -365,6 +367,17 @@ TEST_F(Rules, FullArenaRefusesSpawnsButAdmitsRovers) {
   EXPECT_EQ(send_command(kAda, make_spawn()), kOk);
   EXPECT_EQ(send_command(kTeacher, make_spawn()), kArenaFull);
   EXPECT_EQ(send_command(kAda, ClaimRoverCommand{}), kOk);
+}
+
+TEST_F(Rules, FullArenaAdmitsItsLastRover) {
+  load_scene(R"({"kind": "field", "bodies": 5000})");
+  const Bytes claim = encode_command(ClaimRoverCommand{});
+  std::vector<TickCommand> commands;
+  for (uint32_t id = 1; id <= 1'000; ++id) {
+    commands.push_back({ParticipantId{id}, false, claim});
+  }
+  world_.run_tick(commands);
+  EXPECT_EQ(std::ranges::count(world_.get_events().results, kOk, &CommandResult::status), 1'000);
 }
 
 TEST_F(Rules, InvalidCommandsHaveExplicitResults) {
