@@ -146,6 +146,7 @@ release 0.2.0 that failed its checks and was not merged.
 - [release-upgrades](release-upgrades.md): clusters and SDKs of 0.1.0 to 0.3.0, upgraded by the manual's steps.
 - [release-review](release-review.md): defects found by reading, and assumptions about libraries and the kernel.
 - [second-release-review](second-release-review.md): joined imports, a blocked backup, and what else was read.
+- [reproduction-cases](reproduction-cases.md): eight scripts that showed bugs of 0.4.0, and whether their adapted copies hide any.
 - [fuzzing](fuzzing.md): fuzzing, ThreadSanitizer and RFC 6455 conformance.
 - [release-timing](release-timing.md): new workloads, each feature through each interface, and the main job under TLS.
 - [shorter-manual](shorter-manual.md): what left the manual to keep it within its limit, with the figures of earlier releases.

@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { readdir, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { promisify } from "node:util";
 import { formatCsv, joinArena, loadReplay } from "tickarena";
-import { getRepositoryPath, startCluster, TIMEOUT_MS } from "./cluster.js";
+import { EXECUTABLE, getRepositoryPath, startCluster, TIMEOUT_MS } from "./cluster.js";
 import { installPythonSdk, runPython } from "./python.js";
 
 await installPythonSdk();
@@ -149,6 +151,9 @@ test("a score that a fork has inherited can be corrected", async (t) => {
     ({ id } = await api.forkArena(id));
     const readPlayer = async () => (await api.getResults(id)).rounds[0].players[0];
     const { inheritedId } = await readPlayer();
+    const parameters = ["match", "results", `${id}`, "--data-directory", cluster.directory];
+    const { stdout } = await promisify(execFile)(EXECUTABLE, parameters);
+    assert.match(stdout, new RegExp(` inherited_id .*\n.* ${inheritedId} `));
     // That id is of the fork's own participant, who is another person.
     await assert.rejects(api.adjustScore(id, { round: 1, participantId, amount: 2 }));
     await api.adjustScore(id, { round: 1, participantId: inheritedId, amount: 2 });

@@ -1,5 +1,7 @@
 #include "app/cli/match_commands.hpp"
 
+#include <algorithm>
+
 #include "app/cli/table.hpp"
 
 namespace tickarena::cli {
@@ -41,8 +43,13 @@ void print_results(const Json& results) {
     if (!round.at("teams").empty()) {
       print_table(round.at("teams"), {"rank", score_column, "name"});
     }
-    print_table(round.at("players"),
-                {"rank", score_column, "participant_id", "team", "status", "time_s", "name"});
+    std::vector<std::string> columns = {"rank", score_column, "participant_id"};
+    if (std::ranges::any_of(round.at("players"),
+                            [](const Json& player) { return player.contains("inherited_id"); })) {
+      columns.emplace_back("inherited_id");
+    }
+    columns.insert(columns.end(), {"team", "status", "time_s", "name"});
+    print_table(round.at("players"), columns);
   }
 }
 
