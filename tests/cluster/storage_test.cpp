@@ -429,7 +429,9 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
     StorageCluster cluster({}, release / "data.tar.xz");
     EXPECT_EQ(cluster.replay_experiments(), expected_replays);
     expect_recorded_responses(cluster, release);
-    expect_running_arenas(cluster, physics::kOldestCurrentVersion);
+    const Json& lesson_replay = expected_replays.at(R"(["admin","Archived","Lesson"])");
+    const physics::EngineVersion recorded_version = lesson_replay.at("engine_version");
+    expect_running_arenas(cluster, std::max(recorded_version, physics::kOldestCurrentVersion));
     cluster.finalize_upgrade();
     expect_running_arenas(cluster, physics::kEngineVersion);
     EXPECT_EQ(cluster.replay_experiments(), expected_replays);
@@ -448,8 +450,7 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
     EXPECT_EQ(target.replay_experiments(), expected_replays);
     expect_recorded_responses(target, release);
     const Json imported = target.run_json({"experiment", "import", release / "lesson.experiment"});
-    EXPECT_EQ(target.run_json({"replay", imported.at("source")}),
-              expected_replays.at(R"(["admin","Archived","Lesson"])"));
+    EXPECT_EQ(target.run_json({"replay", imported.at("source")}), lesson_replay);
   }
 }
 
