@@ -25,3 +25,4 @@ Replicas, suspension and admission.
 - [A cluster that loses its controller at capacity stays at capacity](bug-stale-capacity-without-controller.md)
 - [A suspension outlasted the restarts that caused it](bug-suspension-outlasts-its-cause.md)
 - [Three restarts kept a sequencer from leading for ten minutes](bug-restarts-mark-node-noisy.md)
+- [A replica on a slow host lagged without a bound](bug-unbounded-replica-lag.md)

@@ -16,6 +16,8 @@ constexpr Duration kRebuildTimeoutMax = 20min;
 constexpr uint64_t kCaughtUpTickCount = kTicksPerSecond / 2;
 constexpr uint64_t kLaggingTickCount = 3 * kTicksPerSecond;
 constexpr uint64_t kCurrentLagTickCountMax = 2;
+/// A rebuild lags once its distance has grown by this much, which exceeds its wait for priority.
+constexpr uint64_t kRebuildLagGrowthTickCount = 10 * kTicksPerSecond;
 
 }  // namespace
 
@@ -104,14 +106,17 @@ ReplicaHealth ReplicaMonitor::assess_replica(MonitoredReplica& replica, Instant 
     replica.progressed_at = now;
   }
   const uint64_t lag = verified_tick.value - std::min(replica.reported_tick, verified_tick).value;
-  if (replica.reported_tick.value != 0 && lag <= kCaughtUpTickCount) {
-    replica.has_caught_up = true;
+  if (replica.reported_tick.value != 0) {
+    replica.lag_tick_count_min = std::min(replica.lag_tick_count_min, lag);
+    replica.has_caught_up = replica.lag_tick_count_min <= kCaughtUpTickCount;
   }
   if (now - replica.progressed_at >= (replica.has_caught_up ? kSilenceTimeout : rebuild_timeout_)) {
     return ReplicaHealth::kSilent;
   }
-  return replica.has_caught_up && lag >= kLaggingTickCount ? ReplicaHealth::kLagging
-                                                           : ReplicaHealth::kHealthy;
+  const bool is_lagging = replica.has_caught_up ? lag >= kLaggingTickCount
+                                                : lag - std::min(replica.lag_tick_count_min, lag) >=
+                                                      kRebuildLagGrowthTickCount;
+  return is_lagging ? ReplicaHealth::kLagging : ReplicaHealth::kHealthy;
 }
 
 int ReplicaMonitor::count_lost_replicas() const {
@@ -139,6 +144,11 @@ bool ReplicaMonitor::is_current(const MonitoredReplica& replica) const {
          replica.reported_tick.value + kCurrentLagTickCountMax >=
              verifier_.get_verified_tick().value &&
          network_.is_connected(replica.node_id);
+}
+
+bool ReplicaMonitor::is_behind_checkpoint(const MonitoredReplica& replica) const {
+  return replica.reported_tick.value != 0 &&
+         replica.reported_tick.value + kLaggingTickCount <= get_checkpoint_tick(arena_).value;
 }
 
 }  // namespace tickarena

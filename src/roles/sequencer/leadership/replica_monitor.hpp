@@ -34,6 +34,8 @@ struct MonitoredReplica {
   /// The newest tick with a logged hash when the replica was added, or when this leader began.
   Tick start_tick;
   Tick reported_tick;
+  /// The least distance behind the verified tick since the first report.
+  uint64_t lag_tick_count_min = UINT64_MAX;
   Instant added_at;
   Instant progressed_at;
   Instant connected_at;
@@ -70,6 +72,8 @@ class ReplicaMonitor {
   [[nodiscard]] bool has_quorum_without(NodeId node_id) const;
   /// Returns true if `replica` can stand in for another without delaying a frame.
   [[nodiscard]] bool is_current(const MonitoredReplica& replica) const;
+  /// Returns true if a rebuild from the stored checkpoint would skip seconds of `replica`'s ticks.
+  [[nodiscard]] bool is_behind_checkpoint(const MonitoredReplica& replica) const;
 
  private:
   ReplicaHealth assess_replica(MonitoredReplica& replica, Instant now) const;

@@ -147,6 +147,13 @@ void ReplicaSupervisor::handle_learner(const MonitoredReplica& learner, ReplicaS
 void ReplicaSupervisor::handle_replica(const MonitoredReplica& replica, ReplicaSetPlan& plan,
                                        Instant now) {
   const ReplicaHealth health = replica.health;
+  if ((health == ReplicaHealth::kHealthy || health == ReplicaHealth::kLagging) &&
+      plan.may_replace_lost && monitor_.is_behind_checkpoint(replica) &&
+      lacks_quorum_at_checkpoint()) {
+    record_coverage("sequencer.replica_behind_checkpoint");
+    plan.remove_replica(replica);
+    return;
+  }
   switch (health) {
     case ReplicaHealth::kHealthy:
       ++plan.usable_count;
@@ -185,6 +192,15 @@ void ReplicaSupervisor::handle_replica(const MonitoredReplica& replica, ReplicaS
       fence_replica(replica, /*is_tie=*/false, plan, now);
       break;
   }
+}
+
+bool ReplicaSupervisor::lacks_quorum_at_checkpoint() const {
+  const auto is_ready = [&](const MonitoredReplica& replica) {
+    return !replica.predecessor_id && replica.health == ReplicaHealth::kHealthy &&
+           !monitor_.is_behind_checkpoint(replica);
+  };
+  return verifier_.is_tied() ||
+         std::ranges::count_if(monitor_.get_replicas(), is_ready) < kReplicaQuorumSize;
 }
 
 bool ReplicaSupervisor::should_defer_rebuild(const MonitoredReplica& replica,

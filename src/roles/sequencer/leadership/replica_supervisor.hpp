@@ -32,6 +32,9 @@ class ReplicaSupervisor {
   void plan_trial(ReplicaSetPlan& plan, Instant now);
   void handle_learner(const MonitoredReplica& learner, ReplicaSetPlan& plan, Instant now);
   void handle_replica(const MonitoredReplica& replica, ReplicaSetPlan& plan, Instant now);
+  /// Returns true if no further tick can be verified without a replica that is behind the
+  /// checkpoint.
+  [[nodiscard]] bool lacks_quorum_at_checkpoint() const;
   /// Returns true if `replica` is a third one whose rebuild would overload its new simulator.
   [[nodiscard]] bool should_defer_rebuild(const MonitoredReplica& replica,
                                           const ReplicaSetPlan& plan) const;

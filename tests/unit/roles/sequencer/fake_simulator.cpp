@@ -190,7 +190,8 @@ void FakeSimulator::advance_replica(ArenaId arena_id, Replica& replica) {
     return;
   }
   pb::SimulatorMessage message;
-  if (replica.base_tick && replica.reported_tick < replica.get_tick() && !is_silent) {
+  if (replica.base_tick && replica.reported_tick < replica.get_tick() && !is_silent &&
+      (!is_slow || replica.get_tick() % 2 == 0)) {
     pb::HashReport& report = *message.mutable_hash_reports()->add_reports();
     report.set_arena_id(arena_id.value);
     report.set_replica_id(replica.replica_id);
@@ -200,7 +201,8 @@ void FakeSimulator::advance_replica(ArenaId arena_id, Replica& replica) {
       report.set_body_count(body_counts.contains(arena_id) ? body_counts.at(arena_id) : 1);
     }
     report.set_tick_cost_us(static_cast<uint32_t>(get_tick_cost(arena_id) / 1us));
-    while (replica.reported_tick < replica.get_tick()) {
+    const uint64_t last_tick = is_slow ? replica.reported_tick + 1 : replica.get_tick();
+    while (replica.reported_tick < last_tick) {
       const uint64_t state = replica.states.at(++replica.reported_tick - *replica.base_tick);
       report.add_state_hashes(state);
       report.add_frame_hashes(~state);

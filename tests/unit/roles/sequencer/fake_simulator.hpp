@@ -41,6 +41,8 @@ class FakeSimulator final : public ClusterObserver, private PeerHandler {
   std::vector<pb::ReplicaFence> fences;
   /// Suppresses hash reports.
   bool is_silent = false;
+  /// Reports only one hash per two committed ticks.
+  bool is_slow = false;
   bool is_idle = false;
   /// Corrupts the first live tick of every replica.
   bool is_faulty = false;

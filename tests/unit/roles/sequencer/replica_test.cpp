@@ -148,6 +148,66 @@ TEST_F(Replicas, SilentReplicaIsRebuiltInPlaceIfThereIsNoOtherSimulator) {
   wait_until([&] { return simulator.replicas.at(arena_id).replica_id == 4; });
 }
 
+TEST_F(Replicas, RebuildThatFallsFurtherBehindIsReplaced) {
+  start_cluster(4);
+  watch_arena();
+  simulation.run_for(1s);
+  const auto& [slow_id, slow] = *std::ranges::find_if(
+      simulators, [](const auto& entry) { return entry.second->replicas.empty(); });
+  slow->is_silent = true;
+  const NodeId restarted_id = get_replica_node_id(0);
+  get_machine(restarted_id).kill_process();
+  wait_until([&] { return has_replica_on(slow_id); });
+  start_node(restarted_id);
+  // A long load alone, without a growing lag, is no reason for a replacement.
+  simulation.run_for(12s);
+  slow->is_silent = false;
+  slow->is_slow = true;
+  simulation.run_for(5s);
+  EXPECT_TRUE(has_replica_on(slow_id));
+
+  expect_full_tick_rate(20s);
+  EXPECT_FALSE(has_replica_on(slow_id));
+  EXPECT_TRUE(has_replica_on(restarted_id));
+}
+
+class LaggingReplica : public Replicas {
+ protected:
+  /// Leaves the replica on kFirstSimulatorId 15 s behind, without a spare simulator.
+  void SetUp() override {
+    Replicas::SetUp();
+    options.checkpoint_interval_ticks = 60;
+    start_cluster();
+    watch_arena();
+    simulation.run_for(1s);
+    simulators.at(kFirstSimulatorId)->is_slow = true;
+    expect_full_tick_rate(30s);
+    ASSERT_LE(get_slow_replica_id(), 3);
+  }
+
+  uint32_t get_slow_replica_id() {
+    return simulators.at(kFirstSimulatorId)->replicas.at(arena_id).replica_id;
+  }
+
+  void expect_rebuild_from_checkpoint() {
+    simulation.run_for(1500ms);
+    ASSERT_GT(get_slow_replica_id(), 3);
+    EXPECT_GT(simulators.at(kFirstSimulatorId)->replicas.at(arena_id).base_tick, 1700);
+  }
+
+  static constexpr NodeId kSecondSimulatorId{kFirstSimulatorId.value + 1};
+};
+
+TEST_F(LaggingReplica, SkipsToTheCheckpointOnceAnotherIsLost) {
+  get_machine(kSecondSimulatorId).kill_process();
+  expect_rebuild_from_checkpoint();
+}
+
+TEST_F(LaggingReplica, SkipsToTheCheckpointOnceTheOthersDiffer) {
+  corrupt_replica(kSecondSimulatorId);
+  expect_rebuild_from_checkpoint();
+}
+
 TEST_F(Replicas, ArenaIsRebuiltFromItsCheckpointAfterAllSimulatorsRestart) {
   options.checkpoint_interval_ticks = 60;
   start_cluster();
