@@ -12,6 +12,7 @@
 missed f-strings and lists, so the interpreter is patched: of 180,178 floats, 94 instead of 4,649 print differently from CPython, none of them short, and all read back equal. A count or a word boundary in a regular expression, which never matched, is now an error.
 
 The check for unhashable keys refused a `range`, which MicroPython cannot hash, and the hash table's factory took `dict(entries=3)` for its own parameter. Both are corrected.
+A further independent test showed that the check still refused a range within a tuple, so it now checks a tuple's items one by one.
 
 **Open.** The rest of MicroPython's library differs in ways that no list can exhaust. Only CPython would end that, at 6.4 MB instead of 0.25 MB for each student.
 

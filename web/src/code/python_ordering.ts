@@ -7,6 +7,7 @@ import { listChildren, type PythonSource } from "./python_syntax";
 export const ORDERING_IMPORTS = `from _ordering import reversed, sorted, get_method as _get_method
 from _ordering import make_dict as _make_dict, make_hash_table as _make_hash_table
 from _ordering import check_key as _check_key, copy_to_hash_table as _copy_to_hash_table
+from _ordering import check_key_of as _check_key_of, check_size_of as _check_size_of
 from _ordering import make_hash_table_from_keys as _make_hash_table_from_keys`;
 
 const HASH_TABLE_FACTORIES = new Map([
@@ -74,7 +75,19 @@ function convertDictionary(source: PythonSource, node: SyntaxNode, factory: stri
   }
 }
 
-/** Checks the key of each `name[key] = value`, if an ordered dictionary is assigned to `name`. */
+/** Returns `key` of `key in variable`, `variable.get(key)` or `variable.setdefault(key)`. */
+function findSearchedKey(source: PythonSource, variable: SyntaxNode): SyntaxNode | undefined {
+  const { parent, prevSibling } = variable;
+  if (parent?.name === "BinaryExpression" && source.getText(prevSibling) === "in") {
+    return listChildren(parent)[0];
+  }
+  const isSearch = !prevSibling && /^(get|setdefault)$/.test(source.getName(parent) ?? "");
+  const [, key, separator] = listChildren(parent?.nextSibling);
+  const isCall = parent?.nextSibling?.name === "ArgList" && /^[,)]$/.test(separator?.name ?? "");
+  return isSearch && isCall ? key : undefined;
+}
+
+/** Checks the keys that are assigned or searched in a name, if that may hold an ordered dictionary. */
 function checkKeys(source: PythonSource, isOrderIgnored: (node: SyntaxNode) => boolean): void {
   const names = new Set(
     source.nodes
@@ -90,6 +103,22 @@ function checkKeys(source: PythonSource, isOrderIgnored: (node: SyntaxNode) => b
       source.replaceText({ from: node.from, to: node.from + 1 }, "[_check_key((");
       source.replaceText({ from: node.to - 1, to: node.to }, "))]");
     }
+    const name = node.name === "VariableName" ? source.getText(node) : undefined;
+    const key = names.has(name) ? findSearchedKey(source, node) : undefined;
+    if (key && /^(VariableName|(Array|Member)Expression)$/.test(key.name)) {
+      source.surroundNode(key, `_check_key_of(${name}, `, ")");
+    }
+  }
+}
+
+/** Checks the size of a dictionary in a loop over it, if the loop's body names it. */
+function checkSize(source: PythonSource, loop: SyntaxNode): void {
+  const body = loop.getChild("Body");
+  const items = body?.prevSibling;
+  const [, name] = /^(\w+)(\.(items|keys|values)\(\))?$/.exec(source.getText(items)) ?? [];
+  const isNamed = name && new RegExp(`\\b${name}[.[]`).test(source.getText(body));
+  if (items?.prevSibling?.name === "in" && isNamed) {
+    source.surroundNode(items, `_check_size_of(${name}, `, ")");
   }
 }
 
@@ -103,6 +132,8 @@ export function keepOrder(source: PythonSource): void {
     const factory = isCallee && HASH_TABLE_FACTORIES.get(source.getText(node));
     if (/^Dictionary(Comprehension)?Expression$/.test(node.name)) {
       convertDictionary(source, node, isOrderIgnored(node) ? "_make_hash_table" : "_make_dict");
+    } else if (node.name === "ForStatement" && node.firstChild?.name === "for") {
+      checkSize(source, node);
     } else if (factory && node.parent && isOrderIgnored(node.parent)) {
       source.replaceText(node, factory);
     } else if (methodName && /^(items|keys|sort)$/.test(methodName)) {

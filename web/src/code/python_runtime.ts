@@ -2,6 +2,12 @@
 import { loadMicroPython } from "@micropython/micropython-webassembly-pyscript/micropython.mjs";
 import type { Robot } from "tickarena";
 import type { RobotSensors } from "../../../sdk/typescript/dist/robot";
+import {
+  callTextFunction,
+  correctPercentFormats,
+  FORMAT_IMPORTS,
+  hasFormatSpec,
+} from "./python_formats";
 import { keepOrder, ORDERING_IMPORTS } from "./python_ordering";
 import { patchInterpreter } from "./python_patches";
 import { PythonSource } from "./python_syntax";
@@ -21,7 +27,8 @@ const PRELUDE = `__import__("time")
 __import__("functools").partial = __import__("_waits").make_partial
 from tickarena import input, robot
 ${WAIT_IMPORTS}
-${ORDERING_IMPORTS}`;
+${ORDERING_IMPORTS}
+${FORMAT_IMPORTS}`;
 
 function callMethod(target: object, name: string, argumentText: string): unknown {
   const method = name.replace(/_(.)/g, (_match, letter: string) => letter.toUpperCase());
@@ -70,6 +77,7 @@ async function runPython(
     parameters: { ...ACTIONS, ...SENSORS },
     source,
     describeWaitError,
+    callTextFunction,
     async countReads(count: number) {
       for (let index = 0; index < count; index++) {
         await robot.isPlaying();
@@ -101,7 +109,11 @@ async function runPython(
   };
   await runSource(`${PRELUDE}\n__import__("_waits").check_syntax()`);
   const program = new PythonSource(source);
-  // Its helpers enclose the awaited calls, so they are inserted first.
+  if (hasFormatSpec(program)) {
+    await runSource('__import__("_formats").replace_format_method()');
+  }
+  // Their helpers enclose the awaited calls, so they are inserted first.
+  correctPercentFormats(program);
   keepOrder(program);
   insertAwaits(program, actionNames, [...actionNames, ...sensorNames, ...SLEEP_NAMES]);
   const { text, lineNumbers } = program.applyEdits();

@@ -20,12 +20,32 @@ _BUILT_IN_KEY_TYPES = {bool, int, float, str, tuple, list}
 
 def check_key(key: object) -> object:
     """Raises TypeError for an unhashable `key`, which an ordered dictionary would accept."""
-    if type(key) is tuple:
-        for item in key:
-            check_key(item)
-    elif not isinstance(key, range):  # Hashable in CPython, but not in MicroPython.
+    try:
         hash(key)
+    except TypeError:
+        if isinstance(key, tuple):
+            for item in key:
+                check_key(item)
+        elif not isinstance(key, range):  # Hashable in CPython, but not in MicroPython.
+            raise
     return key
+
+
+def check_key_of(container: object, key: object) -> object:
+    return check_key(key) if type(container) is dict else key
+
+
+def _iterate_with_constant_size(dictionary: dict, items: "Iterable") -> "Iterator":
+    size = len(dictionary)
+    for item in items:
+        yield item
+        if len(dictionary) != size:
+            raise RuntimeError("dictionary changed size during iteration")
+
+
+def check_size_of(container: object, items: "Iterable") -> "Iterable":
+    """`items` is `container` or its view. MicroPython would skip the key after a deleted one."""
+    return _iterate_with_constant_size(container, items) if type(container) is dict else items
 
 
 def make_dict(entries: "list[tuple]") -> dict:
