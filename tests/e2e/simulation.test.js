@@ -177,6 +177,29 @@ test("wheel speeds last until a scheduled drive", async () => {
   }
 });
 
+test("a scheduled drive ends the wheel speeds that precede its tick, unless it is refused", async () => {
+  const measureSpeed = async (sendDrives) => {
+    const simulation = await createSimulation(EMPTY_SCENE);
+    const robot = new Robot(simulation);
+    await robot.waitSeconds(0.5);
+    const stopAfter = (tickCount) =>
+      void simulation.drive({ left: 0, right: 0, tick: simulation.tickInfo.tick + tickCount });
+    await sendDrives(() => robot.setWheelSpeeds(1, 1), stopAfter);
+    await robot.waitSeconds(4);
+    const x = await robot.getX();
+    await robot.waitSeconds(1);
+    return Math.round(Math.abs((await robot.getX()) - x));
+  };
+  assert.deepEqual(
+    [
+      await measureSpeed((start, stopAfter) => (stopAfter(60), start())),
+      await measureSpeed((start, stopAfter) => (stopAfter(1), start())),
+      await measureSpeed((start, stopAfter) => start().then(() => stopAfter(-1))),
+    ],
+    [0, 1, 1],
+  );
+});
+
 test("short waits add up", async () => {
   for (const count of [400, 200, 80]) {
     const simulation = await createSimulation(EMPTY_SCENE);

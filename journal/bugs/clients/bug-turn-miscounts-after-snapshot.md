@@ -12,4 +12,9 @@ second snapshot still gave success with a wrong count. Checking the estimate aga
 
 **Cost.** A turn through a snapshot returns false also if nothing disturbed it, and one of over 180 degrees may then lack or exceed whole revolutions.
 
-**Tests.** In `RoverMotionFaults`: `TurnThatIsPushedInAnOutageSucceedsOnlyWithAKnownRevolutionCount`, `TurnThroughASnapshotReachesItsHeadingOnAnyFloor`, `TurnToAHeadingSucceedsThroughASnapshot`.
+**Later.** A review found that the tests now expected that false. If two consecutive steps and the snapshot show the same angle, the rover has rested, and the turn succeeds. The same angle alone
+would not do: at 360 degrees per second, a rover shows it again after 60 steps. Nothing else proves a count, because a push can add 1.7 rad in each step. Success for every turn of
+up to 180 degrees was not built: a rover can coast through whole revolutions. The tests require success unless the rover rotated unseen, and every success must have the exact count. The rest is U38.
+
+**Tests.** Expected to fail: `UndisturbedTurnSucceedsThroughASnapshot`. In `RoverMotionFaults`: `TurnThatIsPushedInAnOutageSucceedsOnlyWithAKnownRevolutionCount`, `TurnThroughASnapshotReachesItsHeadingOnAnyFloor`, `TurnToAHeadingSucceedsThroughASnapshot`,
+`TurnSucceedsThroughASnapshotWhileTheRoverRests`.

@@ -17,3 +17,11 @@ from finishing. The page ends the renewal with the program. A scheduled drive en
 **Cost.** The rover of an idle program keeps driving while its client is open, as in a notebook. Steering by keys now ends the program's wheel speeds.
 
 **Tests.** `test_wheel_speeds_last_through_any_wait_until_another_drive_or_a_reset`, `test_short_waits_add_up`, "short waits add up" and "wheel speeds last through a timer".
+
+## A scheduled drive did not end them, and a refused one did
+
+**Found by** an independent test. The core noted a scheduled drive's tick at its submission, forgot it at the next wheel speeds, and kept it after a refusal.
+
+**Fix.** It keeps each scheduled drive until its outcome, and sends no renewal near its tick. The speeds end if that drive may have been applied after their first command.
+
+**Test.** "a scheduled drive ends the wheel speeds that precede its tick, unless it is refused" in tests/e2e/simulation.test.js.

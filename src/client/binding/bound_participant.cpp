@@ -69,11 +69,11 @@ Result<void> BoundParticipant::start_command(Instant now, std::string_view text,
         (view != nullptr && drive->body_id == find_rover(*view))) {
       end_motion("interrupted");
       if (target_tick != 0) {
-        repetition_end_tick_ = std::min(repetition_end_tick_, static_cast<uint64_t>(target_tick));
+        scheduled_drive_ticks_[last_host_id_] = static_cast<uint64_t>(target_tick);
       } else {
         repeated_drive_ = is_repeated_drive(text) ? std::optional(*drive) : std::nullopt;
         repeated_step_count_ = view != nullptr ? view->get_step_count() : 0;
-        repetition_end_tick_ = UINT64_MAX;
+        pending_repetition_id_ = last_host_id_;
       }
     }
   }
@@ -112,16 +112,25 @@ void BoundParticipant::add_motion_view() {
 
 void BoundParticipant::renew_drive(Instant now) {
   const view::View* view = repeated_drive_ ? find_view() : nullptr;
-  if (view != nullptr &&
-      view->get_header().tick.value + kRenewalMarginTicks >= repetition_end_tick_) {
-    end_repetition();
-  }
+  const auto is_imminent = [&](const auto& entry) {
+    return view->get_header().tick.value + kRenewalMarginTicks >= entry.second;
+  };
   // A count that a new log generation has taken back is due as well.
   if (repeated_drive_ && view != nullptr &&
+      std::ranges::none_of(scheduled_drive_ticks_, is_imminent) &&
       view->get_step_count() - repeated_step_count_ >= kRenewalIntervalStepCount) {
     repeated_step_count_ = view->get_step_count();
     // The next renewal replaces a refused one.
     std::ignore = send_command(now, ++last_drive_id_, *repeated_drive_, {});
+  }
+}
+
+void BoundParticipant::update_repetition(uint64_t id, bool may_be_applied) {
+  if (id == pending_repetition_id_) {
+    pending_repetition_id_ = 0;
+  }
+  if (scheduled_drive_ticks_.erase(id) > 0 && may_be_applied && pending_repetition_id_ == 0) {
+    end_repetition();
   }
 }
 
@@ -169,6 +178,7 @@ void BoundParticipant::report_applied(uint64_t id, Tick tick,
                                       const std::optional<view::CommandResult>& result) {
   const auto status =
       result ? static_cast<world::CommandStatus>(result->status) : world::CommandStatus::kOk;
+  update_repetition(id, /*may_be_applied=*/true);
   if (id < kFirstDriveId) {
     std::string fields = fmt::format(R"(,"id":{},"tick":{})", id, tick);
     if (result) {
@@ -184,6 +194,7 @@ void BoundParticipant::report_applied(uint64_t id, Tick tick,
 }
 
 void BoundParticipant::report_refusal(uint64_t id, const Error& error) {
+  update_repetition(id, /*may_be_applied=*/error.code == ErrorCode::kOutcomeUnknown);
   if (id >= kFirstDriveId) {
     if (!motion_ || id != last_drive_id_) {
       return;

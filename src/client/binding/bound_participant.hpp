@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/log_generation.hpp"
 #include "base/time.hpp"
@@ -62,6 +63,9 @@ class BoundParticipant : public Handle {
 
   Result<void> start_command(Instant now, std::string_view text, double target_tick);
   void renew_drive(Instant now);
+  /// Takes each outcome. Ends the repetition if `id` is a scheduled drive that may have followed
+  /// it.
+  void update_repetition(uint64_t id, bool may_be_applied);
   [[nodiscard]] bool is_motion_drive(uint64_t id) const { return motion_ && id == last_drive_id_; }
 
   std::deque<Bytes> events_;
@@ -77,8 +81,10 @@ class BoundParticipant : public Handle {
   std::optional<world::DriveCommand> repeated_drive_;
   /// The view's step count when that was last sent.
   uint64_t repeated_step_count_ = 0;
-  /// Of the earliest drive that has been scheduled since the repetition began.
-  uint64_t repetition_end_tick_ = UINT64_MAX;
+  /// The id of the command that began the repetition, until its outcome; else 0.
+  uint64_t pending_repetition_id_ = 0;
+  /// The tick of each scheduled drive of the rover, by id, until its outcome.
+  std::map<uint64_t, uint64_t> scheduled_drive_ticks_;
 };
 
 }  // namespace tickarena::binding

@@ -106,7 +106,13 @@ void RoverMotion::add_view(Tick tick, uint64_t step_count, std::optional<uint32_
     return;
   }
   double nearby_heading = view_heading_.value_or(0);
-  if (step_count - std::exchange(heading_step_count_, step_count) > 1 && target_) {
+  const uint64_t new_step_count = step_count - std::exchange(heading_step_count_, step_count);
+  const bool is_unchanged = std::exchange(view_angle_, rover_angle) == rover_angle;
+  if (new_step_count > 0) {
+    // A spinning rover can show the same angle after a gap, but not in consecutive steps.
+    is_angle_constant_ = is_unchanged && (is_angle_constant_ || new_step_count == 1);
+  }
+  if (new_step_count > 1 && target_ && !is_angle_constant_) {
     // A push or an obstacle in the skipped steps can have changed the count by any number.
     is_revolution_count_known_ = false;
     nearby_heading = target_->angle;

@@ -27,8 +27,9 @@ class RoverMotion {
   explicit RoverMotion(const MotionRequest& request) : request_(request) {}
 
   /// Takes every view, with the rover's angle if it has the rover. The views count the revolutions,
-  /// because they continue across a lost connection, unlike the readings. After skipped steps the
-  /// rover takes the shorter way to its target heading, and a turn by an angle is "interrupted".
+  /// because they continue across a lost connection, unlike the readings. Unless it rested
+  /// through skipped steps, the rover then takes the shorter way to its target heading, and a turn
+  /// by an angle is "interrupted".
   void add_view(Tick tick, uint64_t step_count, std::optional<uint32_t> rover_angle);
   /// Takes the newest reading, which may be null. Returns a command to send at once, whose end must
   /// be reported by one of the next two calls.
@@ -117,8 +118,11 @@ class RoverMotion {
   Tick tick_;
   uint64_t step_count_ = 0;
   std::optional<double> view_heading_;
-  /// Of the newest view that had the rover.
+  /// These two are of the newest view that had the rover.
   uint64_t heading_step_count_ = 0;
+  std::optional<uint32_t> view_angle_;
+  /// Two consecutive steps and all later views have shown that angle.
+  bool is_angle_constant_ = false;
   bool is_revolution_count_known_ = true;
   /// Until this is set, all commands are brakes.
   std::optional<Pose> target_;
