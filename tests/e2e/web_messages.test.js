@@ -174,7 +174,8 @@ test("the scene editor describes a refused field without the paths of a file", a
   await clickWorld(page, { x: 0, y: 0 });
   for (const [label, value, expectedText] of [
     ["Width", "0", "Width 0 is outside the range 0.1 to 20."],
-    ["Title", "я".repeat(40), "The title is too long, or has an invisible character."],
+    ["Title", "я".repeat(40), "The title is too long: only 32 of its 40 characters fit."],
+    ["Title", "a\u0001", "The title has an invisible character."],
     ["Instructions", "a".repeat(5000), "The instructions are too long."],
   ]) {
     await page.getByLabel(label).fill(value);

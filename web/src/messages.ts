@@ -101,7 +101,7 @@ export function describeError(error: unknown): string {
 export function describeSceneError(error: unknown): string {
   const [, path, problem] = /^line \d+: (\S+): (.+)/.exec((error as Error).message) ?? [];
   if (path === "match.title") {
-    return "The title is too long, or has an invisible character.";
+    return "The title has an invisible character.";
   }
   if (path === "match.instructions") {
     return "The instructions are too long.";

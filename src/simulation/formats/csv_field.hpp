@@ -18,4 +18,16 @@ namespace tickarena::world {
   return field + '"';
 }
 
+/// As format_text_field(), for a participant's name. That also gets the apostrophe if a spreadsheet
+/// would show it as another number, such as 7 for "007" or 100000 for "1e5".
+[[nodiscard]] inline std::string format_name_field(std::string_view name) {
+  constexpr size_t kExactDigitCountMax = 15;
+  const bool is_number = name.find_first_of(".,0123456789") == 0 &&
+                         name.find_first_not_of(".,0123456789eE") == std::string_view::npos;
+  const bool is_exact = name.find_first_of(".,eE") == std::string_view::npos &&
+                        name.size() <= kExactDigitCountMax &&
+                        (name == "0" || !name.starts_with('0'));
+  return format_text_field((is_number && !is_exact ? "'" : "") + std::string(name));
+}
+
 }  // namespace tickarena::world

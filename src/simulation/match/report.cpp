@@ -301,7 +301,7 @@ std::string format_results_csv(const Results& results, const ParticipantNames& n
       text += fmt::format(
           "{},{},{},{},{},{},{},{},{}{}\r\n", round.status.round,
           player.is_inherited() ? "inherited_player" : "player", rank, format_team(player.team),
-          player.id.value % kInheritedIdOffset, world::format_text_field(get_name(names, player)),
+          player.id.value % kInheritedIdOffset, world::format_name_field(get_name(names, player)),
           has_played ? "played" : get_status_name(player),
           has_end_time(player) ? format_csv_seconds(player.end_clock) : "",
           join_counters(definition, player.counters),

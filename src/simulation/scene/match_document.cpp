@@ -21,7 +21,8 @@ std::string read_name(const FieldReader& field, std::string_view default_value =
   if (field.is_present() &&
       (name.empty() || name.size() > match::kNameBytesMax || has_control_character(name))) {
     field.fail(
-        fmt::format("expected 1 to {} bytes without control characters", match::kNameBytesMax));
+        fmt::format("expected 1 to {} bytes without control characters, got {} bytes of UTF-8",
+                    match::kNameBytesMax, name.size()));
   }
   return name;
 }

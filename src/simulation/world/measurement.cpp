@@ -110,7 +110,7 @@ std::string format_csv_row(const Measurement& measurement, std::string_view body
     line.push_back(',');
   }
   return line + format_text_field(body_name) + ',' + format_text_field(experiment_name) + ',' +
-         format_text_field(owner_name) + "\r\n";
+         format_name_field(owner_name) + "\r\n";
 }
 
 }  // namespace tickarena::world

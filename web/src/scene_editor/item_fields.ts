@@ -12,6 +12,16 @@ import { applyPreset, findPreset, ZONE_PRESETS } from "./zone_presets";
 export type ChangeScene = (edit: (scene: SceneDocument) => void) => void;
 
 const RADIANS_PER_DEGREE = Math.PI / 180;
+/** In UTF-8, as in src/simulation/match/definition.hpp. */
+const TITLE_BYTES_MAX = 64;
+
+function checkTitleSize(title: string): void {
+  const { read } = new TextEncoder().encodeInto(title, new Uint8Array(TITLE_BYTES_MAX));
+  if (read < title.length) {
+    const [fittingCount, count] = [title.slice(0, read), title].map((text) => [...text].length);
+    throw new Error(`The title is too long: only ${fittingCount} of its ${count} characters fit.`);
+  }
+}
 
 function createField(
   label: string,
@@ -93,7 +103,10 @@ export function createMatchFields(scene: SceneDocument, changeScene: ChangeScene
     changeScene((copy) => void Object.assign(requireMatch(copy), fields));
   return [
     createField("Title", createElement("input", { dir: "auto" }), title, (text) =>
-      changeMatch({ title: text || undefined }),
+      changeScene((copy) => {
+        checkTitleSize(text);
+        requireMatch(copy).title = text || undefined;
+      }),
     ),
     createField(
       "Round in seconds",

@@ -85,6 +85,9 @@ TEST(SceneDocument, FilesSavedOnWindowsWork) {
   EXPECT_THAT(get_error("{\"kind\": \"Tr\xE4nke\"}"), HasSubstr("save the document as UTF-8"));
   EXPECT_THAT(get_error("// Lesson 1\n{}"), HasSubstr("JSON has no comments"));
   EXPECT_THAT(get_error("{“kind”: “maze”}"), HasSubstr("curly quotes"));
+  EXPECT_THAT(
+      get_error(R"({"match": {"title": "Гонка роботов по лабиринту для седьмого класса"}})"),
+      HasSubstr("got 86 bytes of UTF-8"));
 }
 
 TEST(SceneDocument, ErrorsNameLineAndField) {

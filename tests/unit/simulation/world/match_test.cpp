@@ -143,6 +143,20 @@ TEST_F(MatchTest, LastPlayerWinsAndALateJoinerWaits) {
   EXPECT_EQ(drive_rover(3, 1), kOk);
 }
 
+TEST_F(MatchTest, CsvMarksANameThatASpreadsheetWouldChangeAsANumber) {
+  create_match(kRingFields);
+  start_round();
+  const match::Results results = get_world().collect_results().value();
+  for (const std::string name : {"007", "1e5", "1.50", ".5", "1,000", "1234567890123456"}) {
+    EXPECT_THAT(match::format_results_csv(results, {{{1}, name}}),
+                testing::HasSubstr(",\"'" + name + "\","));
+  }
+  for (const std::string name : {"0", "42", "7b", "Ee", "E5", "007 Bond"}) {
+    EXPECT_THAT(match::format_results_csv(results, {{{1}, name}}),
+                testing::HasSubstr(",\"" + name + "\","));
+  }
+}
+
 TEST_F(MatchTest, LateJoinersWaitOutsideTheSumoRingAndStartTheNextRoundInside) {
   start_world(scene::compile_scene(R"({"kind": "sumo", "match": {"countdown_s": 0.5}})").value());
   const auto get_distance_from_center = [&](uint32_t id) {
