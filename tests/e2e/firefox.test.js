@@ -74,6 +74,27 @@ test("Firefox joins over TLS behind HAProxy, runs a program and recovers from an
   await waitForText("status", /Live/);
 });
 
+test("the next student at a tab of Firefox is asked for a name", async (t) => {
+  const { cluster, browser } = await startClusterAndFirefox(t);
+  const { student } = await cluster.createArena({ kind: "empty" });
+  const page = await browser.newPage();
+  // An evaluation fails while the page reloads.
+  const waitForPage = (check, value) =>
+    waitUntil(() => page.evaluate(check, value).catch(() => false));
+  const enterName = async (name) => {
+    await waitForPage(() => Boolean(document.querySelector("#student-name")?.offsetParent));
+    await page.$eval("#student-name", (input, text) => (input.value = text), name);
+    await page.$eval("#join-form", (form) => form.requestSubmit());
+    await waitForPage((text) => window.arena?.participantName === text, name);
+  };
+  await page.goto(student);
+  await enterName("Ann");
+  await page.$eval("#change-student", (button) => void setTimeout(() => button.click(), 100));
+  await enterName("Bob");
+  await page.evaluate((link) => void setTimeout(() => location.assign(link), 100), student);
+  await enterName("Cy");
+});
+
 /** Returns the id of the browser's process with the most resident memory. */
 async function findLargestProcess(browser) {
   let largest = { pageCount: 0 };

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import puppeteer from "puppeteer-core";
+import { joinArena } from "tickarena";
 import {
   clickButton,
   createProfile,
@@ -99,6 +100,31 @@ for (const [cause, source] of Object.entries({
     assert.ok(distance < 0.1, `distance=${distance}`);
   });
 }
+
+test("Stop brakes wheel speeds that were set before the round", async (t) => {
+  const bounds = { min: [-400, -400], max: [400, 400] };
+  const match = { countdown_s: 0, phases: { lobby: { can_drive: false } } };
+  const links = await fixture.cluster.createArena({
+    bounds,
+    linear_damping: 0,
+    rover_starts: [{ position: [0, 0] }],
+    match,
+  });
+  const page = await (await createProfile(t, fixture.browser))(`${links.student}&name=Ada`);
+  await clickButton(page, "Code");
+  const teacher = await joinArena(links.teacher);
+  t.after(() => teacher.close());
+  await page.waitForFunction(() => arena.getRover());
+  const source = `await robot.setWheelSpeeds(5, 5);
+    await robot.waitSeconds(1); console.log("ready"); await robot.waitSeconds(1000);`;
+  await runProgram(page, source, "ready");
+  await waitUntil(async () => (await teacher.startRound()).status === "applied");
+  await page.waitForFunction(() => arena.getRover().x > 2);
+  await clickButton(page, "Stop");
+  await waitForOutput(page, "Stopped.");
+  const distance = await measureTravel(page, 30);
+  assert.ok(distance < 0.1, `distance=${distance}`);
+});
 
 test("the rover rests once a program that holds 16 forces has stopped", async (t) => {
   const bodies = Array.from({ length: 16 }, (_, index) => ({ radius: 0.2, position: [index, 4] }));

@@ -238,12 +238,11 @@ test("a later page reports the program and the keys of a round that had no gatew
   await page.locator("#code-toggle").focus();
   await page.keyboard.press("ArrowUp");
   await runProgram(page, "// ran", "Finished.");
-  await getEditor(page).fill("// edited later");
+  await replaceProgram(page, "// edited later");
   await teacher.endRound();
   await page.goto("about:blank");
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.goto(link);
-  await clickButton(page, "Code");
   const { programs } = await waitUntil(async () => {
     const results = await fixture.cluster.api.getResults(links.id, undefined, { hasInputs: true });
     const [player] = results.rounds[0].players;
@@ -253,6 +252,7 @@ test("a later page reports the program and the keys of a round that had no gatew
     programs.map(({ version }) => version),
     [1],
   );
+  await clickButton(page, "Code");
   await waitForText(page, "JavaScript: version 2 saved");
   assert.deepEqual(await readVersions(links), [["// ran", "// edited later"]]);
 });
@@ -321,4 +321,29 @@ test("an edit is undone if the blocks would not open again", async (t) => {
   await clickButton(page, "Code");
   await blocks.waitFor();
   assert.equal((await readVersions(links))[0].length, 1);
+});
+
+test("a stored program with more blocks than an edit may add opens after a confirmation", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const page = await openOnNewDevice(t, `${links.student}&name=Ada`);
+  await getEditor(page).waitFor();
+  const token = await page.evaluate(() => arena.identityToken);
+  const variables = Array.from({ length: 210 }, (_, id) => ({ name: `v${id}`, id: `${id}` }));
+  const blocks = [{ type: "math_number", x: 20, y: 20, fields: { NUM: 41 } }];
+  const source = JSON.stringify({ blocks: { blocks }, variables });
+  const api = new Api({ baseUrl: fixture.cluster.url, token });
+  await api.createProgram(links.id, { name: "Large", language: "blocks", source });
+  let isAccepted = false;
+  page.context().removeAllListeners("dialog");
+  page.on("dialog", (dialog) => (isAccepted ? dialog.accept() : dialog.dismiss()));
+  await clickButton(page, "Programs…");
+  await clickButton(page, "View");
+  await waitForText(page, "This large program was not opened.");
+  isAccepted = true;
+  await clickButton(page, "Edit");
+  await page.locator("#programs-dialog").waitFor({ state: "detached" });
+  await page.locator("#editor .blocklyText").getByText("41").click();
+  await page.keyboard.type("42\n");
+  await waitForText(page, "Large: version 2 saved");
+  assert.match((await readVersions(links)).at(-1).at(-1), /"NUM":42.*"v209"/);
 });

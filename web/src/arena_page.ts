@@ -74,14 +74,22 @@ function addCodeToggle(arena: Arena, options: CodePanelOptions): void {
     panel.hidden = !isOpen;
     toggle.ariaExpanded = String(isOpen);
   };
-  let isStarted = false;
+  let startup: Promise<void> | undefined;
+  const startPanel = () =>
+    (startup ??= importCodePanel()
+      .then(({ startCodePanel }) => startCodePanel(arena, options))
+      .catch((error: unknown) => {
+        startup = undefined;
+        throw error;
+      }));
+  if (options.inputReporter?.hasUnsavedPrograms()) {
+    // The hidden panel saves them. After a failure, a click on the toggle starts it again.
+    startPanel().catch(() => undefined);
+  }
   toggle.hidden = false;
   otherToggle.addEventListener("click", () => setOpen(false));
   setAction("code-toggle", async () => {
-    if (!isStarted) {
-      await (await importCodePanel()).startCodePanel(arena, options);
-      isStarted = true;
-    }
+    await startPanel();
     if (otherToggle.ariaExpanded === "true") {
       otherToggle.click();
     }

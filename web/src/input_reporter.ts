@@ -30,6 +30,10 @@ export class InputReporter {
     }
   }
 
+  hasUnsavedPrograms(): boolean {
+    return readReports(this.getStorageKey()).some(({ text }) => text);
+  }
+
   /** Repeats an earlier page's reports of programs that it could not save. */
   resumeProgramReports(prepareSave: (text: ProgramText) => SaveFunction): void {
     for (const report of readReports(this.getStorageKey())) {

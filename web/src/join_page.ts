@@ -22,6 +22,10 @@ interface Identity {
   identityToken?: string;
 }
 
+interface NavigateEvent extends Event {
+  destination: { url: string; sameDocument: boolean };
+}
+
 /** Reports a damaged, expired or revoked link, before the student types a name. */
 async function checkLink(link: PageLink, arenaId: number): Promise<void> {
   const timeout = new Promise((resolve) => setTimeout(resolve, RESPONSE_TIMEOUT_MS));
@@ -103,10 +107,24 @@ function describeJoinProblem(error: TickarenaError, identity: Identity): string 
 
 /** Leads the next student at this tab to the name form. `tabKey` is that of a link without a name. */
 function allowStudentChange(link: PageLink, tabKey: string): void {
-  addEventListener("popstate", () => writeItem("sessionStorage", tabKey, ""));
+  const forgetIdentity = () => writeItem("sessionStorage", tabKey, "");
+  addEventListener("popstate", forgetIdentity);
+  // Firefox has no popstate event for a navigation to the link that is already open.
+  const openLink = location.href;
+  (window as { navigation?: EventTarget }).navigation?.addEventListener("navigate", (event) => {
+    const { url, sameDocument } = (event as NavigateEvent).destination;
+    if (sameDocument && url === openLink && url === location.href) {
+      forgetIdentity();
+      setTimeout(() => location.reload());
+    }
+  });
   const button = getElement("change-student");
   button.hidden = false;
-  button.onclick = () => location.assign(makeLink(link.token));
+  button.onclick = () => {
+    history.replaceState(null, "", makeLink(link.token));
+    forgetIdentity();
+    location.reload();
+  };
 }
 
 /**

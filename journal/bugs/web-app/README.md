@@ -25,8 +25,10 @@ The web app and its code panel.
 - [A drawn race started students next to its finish](bug-drawn-race-starts-anywhere.md)
 - [The page stated what it did not know](bug-false-statements.md)
 - [A finished round's CSV said `playing`](bug-finished-round-says-playing.md)
+- [In Firefox, "Not you?" did nothing](bug-firefox-keeps-previous-student.md)
 - [A fork's plot followed the wrong body through a reset](bug-fork-plot-follows-wrong-body.md)
 - [Keys meant for a dialog or an editor drove the rover, and one key had two effects](bug-keys-act-twice.md)
+- [Large stored blocks no longer opened](bug-large-blocks-do-not-open.md)
 - [A page stayed closed after a key rotation or a restore](bug-lead-page-stays-closed.md)
 - [A replay from before the retained history got 400](bug-lead-replay-before-first-tick.md)
 - [A login page confirmed a revocation](bug-login-page-confirms-request.md)
@@ -35,6 +37,7 @@ The web app and its code panel.
 - [Practice did not repeat itself](bug-practice-does-not-repeat.md)
 - [Some valid programs differ in the page from the SDKs (open)](bug-programs-differ-from-sdks.md)
 - [The Push tool made light bodies oscillate](bug-push-oscillates.md)
+- [The page's Python rounded, padded and changed case differently from CPython](bug-python-formats-differ.md)
 - [Python in the page skipped actions and printed "Finished."](bug-python-skips-waits.md)
 - [Messages were raw, false or missing](bug-raw-or-missing-messages.md)
 - [The Results dialog credited the wrong team, counted a correction twice, and went stale](bug-results-dialog-miscounts.md)
@@ -44,6 +47,8 @@ The web app and its code panel.
 - [A teacher's second browser created another student link](bug-second-browser-creates-link.md)
 - [On a slow connection, the editor opened JavaScript instead of the student's program](bug-slow-list-opens-wrong-language.md)
 - [A second tab stored a run's text again](bug-second-tab-repeats-versions.md)
+- [Stop did not brake wheel speeds that were set during the countdown](bug-stop-misses-early-wheel-speeds.md)
+- [A short title in Cyrillic was refused without a usable reason](bug-title-limit-unclear.md)
 - [A wait emitted a status event](bug-wait-emits-status.md)
 - [Small windows hid results, and lists lost clicks](bug-small-windows-and-lost-clicks.md)
 - [A reload at the name form continued as the previous student](bug-reload-at-name-form.md)

@@ -9,6 +9,8 @@ import { TOOLBOX } from "./robot_blocks";
 const BLOCK_ID_PREFIX = "// block ";
 /** An attached block costs 1, and so does each input that a list, a text or an `if` declares. */
 const LOAD_COST_MAX = 3000;
+/** The limit once the user has agreed to wait for a larger program, which release 0.4.0 could store. */
+const CONFIRMED_LOAD_COST_MAX = 30_000;
 /** A loose block, a variable, a comment or a distinct name. Blockly compares each with all others. */
 const LIST_ENTRY_COST = 5;
 const FUNCTION_COST = 30;
@@ -47,10 +49,10 @@ function generateProgram(workspace: Blockly.Workspace): string {
 }
 
 /** Blockly loads on the page's thread, and its work is not bounded by the size of `source`. */
-function parseBlocks(source: string): object {
+function computeLoadCost(source: string): number {
   const names = new Set();
   let cost = 0;
-  return JSON.parse(source || "{}", (key, value: unknown) => {
+  const addCost = (key: string, value: unknown) => {
     if (["itemCount", "elseIfCount", "length"].includes(key)) {
       cost += Math.max(0, Number(value) || 0);
     }
@@ -62,18 +64,14 @@ function parseBlocks(source: string): object {
     }
     cost += Array.isArray(value) ? LIST_ENTRY_COST * value.length : 0;
     cost += key === "type" && String(value).startsWith("procedures_def") ? FUNCTION_COST : 0;
-    if (cost > LOAD_COST_MAX) {
-      throw new RangeError(`the cost of loading the blocks exceeds ${LOAD_COST_MAX}`);
-    }
     return value;
-  }) as object;
-}
-
-function isLoadable(source: string): boolean {
+  };
   try {
-    return Boolean(parseBlocks(source));
+    JSON.parse(source || "{}", addCost);
+    return cost;
   } catch {
-    return false;
+    // The source is not JSON, or too deeply nested.
+    return Infinity;
   }
 }
 
@@ -108,22 +106,38 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
   // Until an edit, the source stays as it was given, so that opening it is not a change.
   let currentSource = source;
   let serializedBlocks: string;
+  let costMax = LOAD_COST_MAX;
   const loadBlocks = (recordUndo: boolean) => {
+    let message = "This program's blocks are damaged.";
     try {
-      Blockly.serialization.workspaces.load(parseBlocks(currentSource), workspace, { recordUndo });
+      const cost = computeLoadCost(currentSource);
+      if (cost > costMax && cost <= CONFIRMED_LOAD_COST_MAX) {
+        if (
+          confirm("This program has so many blocks that the page may stop for a minute. Open it?")
+        ) {
+          costMax = CONFIRMED_LOAD_COST_MAX;
+        } else {
+          message = "This large program was not opened.";
+        }
+      }
+      if (cost > costMax) {
+        throw new RangeError(`cost=${cost} of loading the blocks exceeds ${costMax}`);
+      }
+      const blocks = JSON.parse(currentSource || "{}") as object;
+      Blockly.serialization.workspaces.load(blocks, workspace, { recordUndo });
     } catch (cause) {
       // A load that fails leaves Blockly's global state as it is during the load.
       Blockly.Events.setRecordUndo(true);
       Blockly.Events.setGroup(false);
       workspace.setResizesEnabled(true);
-      throw new Error("This program's blocks are damaged.", { cause });
+      throw new Error(message, { cause });
     } finally {
       serializedBlocks = serializeBlocks();
     }
   };
   const getSource = () => {
     const blocks = workspace.isDragging() ? serializedBlocks : serializeBlocks();
-    if (blocks !== serializedBlocks && !isLoadable(blocks)) {
+    if (blocks !== serializedBlocks && computeLoadCost(blocks) > costMax) {
       // Such a draft would be saved, and then never open again.
       Blockly.serialization.workspaces.load(JSON.parse(serializedBlocks) as object, workspace);
       serializedBlocks = serializeBlocks();

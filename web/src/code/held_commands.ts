@@ -26,12 +26,17 @@ export class HeldCommands {
 
   constructor(private readonly arena: Arena) {}
 
-  addCommand(method: Hold["method"], options: HoldOptions, command: Promise<CommandOutcome>): void {
+  /** The renewals of a drive with `isRepeated` can be applied, whatever the outcome of `command`. */
+  addCommand(
+    method: Hold["method"],
+    options: HoldOptions & { isRepeated?: boolean },
+    command: Promise<CommandOutcome>,
+  ): void {
     const bodyId = options.bodyId === this.arena.getRover()?.id ? 0 : (options.bodyId ?? 0);
     this.pendingHolds.set(command, { method, bodyId, tick: options.tick || undefined });
     void command.then(({ status }) => {
       this.pendingHolds.delete(command);
-      if (status !== "refused" && status !== "failed") {
+      if (options.isRepeated || (status !== "refused" && status !== "failed")) {
         const key = getHoldKey({ method, bodyId });
         this.savedHolds.delete(key);
         this.savedHolds.set(key, { method, bodyId });

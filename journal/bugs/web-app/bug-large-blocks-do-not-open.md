@@ -1,0 +1,10 @@
+# Large stored blocks no longer opened
+
+**Found by** a review of the [limit on loading](bug-blocks-freeze-page.md). Without that limit, as in 0.4.0, 210 variables opened in 0.5 s, 80 functions in 0.6 s, 700 loose blocks in 4 s and 1,500 in 20 s.
+So 0.4.0 could store and open programs that were then called damaged.
+
+**Fix.** Up to ten times the limit, the page asks, and then also permits edits up to that size. The 128 KiB of a source hold about 2,000 loose blocks, a third of it.
+
+**Cost.** A user who agrees can stop their page for a minute, and is asked again after a reload.
+
+**Test.** "a stored program with more blocks than an edit may add" in `web_stored_programs.test.js`.
