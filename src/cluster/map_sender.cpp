@@ -1,6 +1,7 @@
 #include "cluster/map_sender.hpp"
 
 #include "base/coverage.hpp"
+#include "base/release.hpp"
 #include "cluster/map_delta.hpp"
 
 namespace tickarena {
@@ -8,6 +9,14 @@ namespace {
 
 /// A link with a longer queue gets no sparse map. Its next delta covers the maps that it missed.
 constexpr size_t kMapBacklogBytesMax = 64 << 10;
+
+/// True for a gateway or router of release 0.4.0, which takes revocations only from a map.
+bool ignores_offered_access_state(const pb::ClusterMap& map, NodeId node_id) {
+  const pb::NodeEntry* node = find_map_entry(map.nodes(), node_id.value);
+  return node != nullptr && node->description().version_max() < kSecondClusterVersion &&
+         (node->description().role() == pb::NODE_ROLE_GATEWAY ||
+          node->description().role() == pb::NODE_ROLE_ROUTER);
+}
 
 }  // namespace
 
@@ -91,6 +100,9 @@ void MapSender::forward_offer(const pb::MapOffer& offer, ClusterHistoryId histor
 void MapSender::handle_connection(NodeId node_id) {
   if (!encoder_) {
     offer_map(node_id);
+    if (map_.is_sparse() && ignores_offered_access_state(map_, node_id)) {
+      send_own_map(node_id);
+    }
     return;
   }
   if (is_map_outdated_) {

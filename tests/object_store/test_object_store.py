@@ -277,15 +277,28 @@ class ObjectStoreTest(BackupClusterTest):
         await self.start_cluster()
         await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}")
 
-    @unittest.expectedFailure
-    async def test_status_names_a_sequencer_with_another_bucket(self) -> None:
-        """A known issue: the difference shows only once that sequencer lacks an object."""
+    async def restart_sequencer(self, old_text: str, new_text: str) -> None:
+        """Replaces `old_text` in the configuration of node 1."""
         path = self.cluster.get_configuration_path(1)
-        path.write_text(path.read_text().replace(f'"{BUCKET}"', '"other"'))
+        path.write_text(path.read_text().replace(old_text, new_text))
         self.cluster.kill_nodes([1])
         await self.start_cluster()
+
+    async def test_status_names_a_sequencer_with_another_bucket(self) -> None:
+        await self.restart_sequencer(f'"{BUCKET}"', '"other"')
+        await self.wait_for_problem("node_ids=[1] upload nothing")
+
+    @unittest.expectedFailure
+    async def test_status_names_a_sequencer_with_another_endpoint(self) -> None:
+        """Known issue U25: the difference shows only once that sequencer lacks an object."""
+        other_directory = self.cluster.directory / "other-store"
+        other_directory.mkdir()
+        other_store = self.enterContext(StoreServer(other_directory))
+        await self.restart_sequencer(
+            self.store.format_configuration(), other_store.format_configuration()
+        )
         _, status = await self.cluster.run_admin_command("status")
-        self.assertIn("bucket", str(status.get("problems")))
+        self.assertIn("endpoint", str(status.get("problems")))
 
     async def test_sequencers_with_another_bucket_report_no_loss(self) -> None:
         (arena_id,) = await self.create_arenas(1)

@@ -45,6 +45,19 @@ class AddedNodeTest(DeploymentTest):
         self.assertEqual([controller["id"] for controller in controllers], [1, 2, 4])
         subprocess.check_output([EXECUTABLE, "node", "--check", "--config", self.config_files[304]])
 
+    def test_lists_omit_a_removed_node_but_not_one_that_has_yet_to_start(self):
+        self.add_nodes("--gateways", self.new_host)
+        self.start_cluster()
+        self.run_command("drain", 304).check_returncode()
+        self.signal_nodes([304], signal.SIGTERM)
+        self.processes[304].wait()
+        wait_until("the removal", lambda: self.run_command("remove", 304).returncode == 0)
+        self.add_nodes("--gateways", f"{self.subnet}.5")
+        self.add_nodes("--gateways", f"{self.subnet}.6")
+        targets = (self.output_directory / "prometheus-targets.json").read_text()
+        listed_numbers = [number for number in range(1, 7) if f"{self.subnet}.{number}:" in targets]
+        self.assertEqual(listed_numbers, [1, 2, 3, 5, 6])
+
     def install_sign_in_key(self):
         """Returns the PEM text."""
         command = ["openssl", "pkey", "-pubout", "-in", self.output_directory / "ca.key"]

@@ -17,10 +17,11 @@ from harness.cluster import CLIENT_PORT
 from record_fixture import RecordTest, call_zstd, encode_field, read_frame
 
 REVOCATION_COUNT_MAX = 4096
-# Field numbers. A restore sets change_count, archival_count, used_at_unix_s, used_revision and
-# lineage_position of an ArenaRecord, and the key, history id and former ids of its properties.
+# Field numbers. A restore sets change_count, archival_count, used_at_unix_s, used_revision,
+# lineage_position and copy_lineages of an ArenaRecord, and the key, history id and former ids of
+# its properties.
 PROPERTIES, BLOB_DIGESTS = 2, 91
-RESTORE_FIELDS, RESTORE_PROPERTIES = {22, 23, 24, 25, 90}, {3, 8, 151}
+RESTORE_FIELDS, RESTORE_PROPERTIES = {22, 23, 24, 25, 90, 210}, {3, 8, 151}
 
 
 def decode_fields(message: bytes) -> list[tuple[int, Any]]:

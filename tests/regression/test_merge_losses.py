@@ -1,7 +1,6 @@
 """`restore --merge` after a rollback that has lost one change of each arena."""
 
 import asyncio
-import unittest
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
@@ -118,22 +117,31 @@ class MergeLossTest(ClassroomBackupTest):
 
 
 class MergeAfterRestoreTest(ClassroomBackupTest):
-    """Known issue U31: a restored arena has no lineage that proves that nothing was lost."""
+    async def move_to_new_cluster(self, directory_name: str) -> None:
+        directory = self.cluster.directory / directory_name
+        await self.check_command("backup", directory)
+        await self.replace_cluster()
+        await self.check_command("restore", directory)
 
-    async def asyncSetUp(self) -> None:
-        await super().asyncSetUp()
+    async def test_older_backup_is_skipped_after_its_version_was_dropped(self) -> None:
         classroom = await self.create_classroom()
         await self.check_command("backup", self.backup_directory)
         await self.save_versions(classroom, range(1, 34), "later")
-        newer_directory = self.cluster.directory / "newer"
-        await self.check_command("backup", newer_directory)
-        await self.replace_cluster()
-        await self.check_command("restore", newer_directory)
-        arguments = "restore", self.backup_directory, "--merge"
-        self.exit_code, output = await self.cluster.run_admin_command(*arguments)
-        if self.exit_code != 0:
-            self.assertIn("version=1 of program_id=1", output["error"]["message"])
+        self.cluster.kill_nodes(self.cluster.sequencers)
+        await self.start_cluster()
+        for directory_name in "newer", "newest":
+            await self.move_to_new_cluster(directory_name)
+            summary = await self.check_command("restore", self.backup_directory, "--merge")
+            self.assertEqual(summary["skipped_arena_count"], 1)
 
-    @unittest.expectedFailure
-    def test_older_backup_is_skipped_after_its_version_was_dropped(self) -> None:
-        self.assertEqual(self.exit_code, 0)
+    async def test_version_that_was_lost_before_the_restored_backup_is_reported(self) -> None:
+        classroom = await self.create_classroom()
+        await self.wait_for_hibernation()
+        await self.copy_disks()
+        await self.save_versions(classroom, range(1, 2), "lost")
+        await self.check_command("backup", self.backup_directory)
+        await self.roll_back_disks()
+        await self.save_versions(classroom, range(1, 34), "other")
+        await self.move_to_new_cluster("newer")
+        failure = await self.get_failure("restore", self.backup_directory, "--merge")
+        self.assertIn("version=2 of program_id=1", failure)

@@ -119,7 +119,7 @@ void SimulatedMachine::schedule_disk_task(DiskQueue& queue) {
   queue.is_scheduled = true;
   const Duration latency =
       simulation_.get_options().disk_task_latency.draw(simulation_.get_random()) +
-      (&queue == &log_queue_ ? log_write_delay_ : 0s);
+      (&queue == &log_queue_ ? log_write_delay_ : disk_task_delay_);
   schedule_in_process(latency, [this, &queue] {
     queue.is_scheduled = false;
     if (is_disk_hung_) {

@@ -54,6 +54,8 @@ class SimulatedMachine {
   void set_compute_delay(Duration delay) { compute_delay_ = delay; }
   /// Adds `delay` to every task of TaskQueue::kLog.
   void set_log_write_delay(Duration delay) { log_write_delay_ = delay; }
+  /// Adds `delay` to every task of TaskQueue::kDisk.
+  void set_disk_task_delay(Duration delay) { disk_task_delay_ = delay; }
   /// Adds a further `delay` to every task of TaskQueue::kHeavy.
   void set_heavy_task_delay(Duration delay) { heavy_task_delay_ = delay; }
   /// Adds a further `delay` to every task of TaskQueue::kBackground.
@@ -103,6 +105,7 @@ class SimulatedMachine {
   Duration heavy_task_delay_{};
   Duration background_task_delay_{};
   Duration log_write_delay_{};
+  Duration disk_task_delay_{};
   Instant paused_at_ = Instant::min();
   bool is_paused_ = false;
   bool is_disk_hung_ = false;

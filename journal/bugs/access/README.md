@@ -26,6 +26,7 @@ Tokens, keys, links, revocations and quotas.
 - [A gateway's clock erased valid links](bug-link-pruning-clock.md)
 - [A gateway brought a deleted sign-in key back, and an added one had none](bug-missed-sign-in-key-deletion.md)
 - [A viewer of a new link was not told of a lost quorum](bug-new-link-without-leader.md)
+- [A gateway or router of 0.4.0 relays a revoked subject's commands after an outage (open)](bug-old-relay-serves-revoked-subject.md)
 - [One of two gateways with a wrong file ended sign-in on both](bug-one-gateway-ends-sign-in.md)
 - [One gateway with a wrong key or clock closed clients for good](bug-one-gateway-rejects-token.md)
 - [One router with a wrong key or clock closed clients for good](bug-one-router-rejects-token.md)
@@ -42,6 +43,7 @@ Tokens, keys, links, revocations and quotas.
 - [A key's second deletion revived a guest's link](bug-second-key-deletion-revives-link.md)
 - [A pause of under 60 s restarted the isolation timeout](bug-short-pause-restarts-isolation-timeout.md)
 - [Deleting a sign-in service's key ended nobody's access](bug-sign-in-key-removal.md)
+- [A steady stream of revocations got 504 and blamed the disks](bug-steady-revocations-unconfirmed.md)
 - [A link to a tick held a student's personal token](bug-tick-link-has-identity.md)
 - [`POST /v1/tokens` returned a token that no node accepted](bug-token-issued-under-future-revocation.md)
 - [A revocation was confirmed in a split after the controller's hosts had restarted](bug-unknown-members-confirm-revocation.md)

@@ -8,7 +8,7 @@
 |---|---|---|---|
 | Sequencers | All | 1 of 6 | 0 of 6 |
 | Sequencers | To the arena's leader | 6 of 6 | 0 of 6 |
-| Gateways and routers | All | 4 of 6 | Not repeated: it is [their own bug](bug-revocation-missed-on-new-link.md), and docs/upgrading.md states it |
+| Gateways and routers | All | 4 of 6 | See [their own bug](bug-old-relay-serves-revoked-subject.md) |
 
 **Cause.** A node relies on the revocations in a sequencer's offer preceding that sequencer's answers. An offer of 0.4.0 has none, and the node
 requested the offered map only 250 to 500 ms later.

@@ -23,7 +23,7 @@ Backup, restore and merge.
 - [Merging two backups duplicated a deleted arena](bug-merge-duplicates-deleted-arena.md)
 - [A merge kept a copy with an older display name or `keeps_running`](bug-merge-ignores-names-and-settings.md)
 - [Open: a merge interrupts the arenas that it does not touch](bug-merge-interrupts-other-arenas.md)
-- [A merge after a restore fails although nothing was lost (open)](bug-merge-fails-after-restore.md)
+- [A merge after a restore fails although nothing was lost (partly open)](bug-merge-fails-after-restore.md)
 - [A merge succeeded although the cluster had lost changes](bug-merge-misses-lost-changes.md)
 - [Restoring another cluster's arena revoked local links](bug-merge-revokes-local-links.md)
 - [A merge skipped an arena that a rollback had made older than the backup](bug-merge-skips-rolled-back-arena.md)

@@ -1,4 +1,4 @@
-# A merge after a restore fails although nothing was lost (open)
+# A merge after a restore fails although nothing was lost (partly open)
 
 **Found by.** An independent test of the operator's tools.
 
@@ -7,10 +7,17 @@
 **Cause.** The check for dropped versions of `bug-merge-misses-lost-changes.md` is skipped only if the partition's lineage proves that nothing was lost.
 A restored arena has a new history id, and no such proof.
 
-**Options.** None was built.
+**Fix.** From cluster version 6 on, the backup of an arena with programs has its history id and its partition's last 128 leaderships (`CopyLineage`), and a restored arena keeps those of its last four
+copies. If one of them has the older backup's history id and includes its position, that backup is an earlier state, and no version can have been lost. The older backup may be of 0.4.0.
+
+**Rejected.**
 
 - Skipping the check for a copy of the same entry with a higher revision is wrong: a rollback between the two backups keeps the entry's name, and the merge would succeed without a lost version.
 - A version's `revision` does not help either, since both histories have dropped the version that differs.
-- A backup could carry its partition's lineage, and a restored arena keep it. That changes both formats, and does not help existing backups.
+- One list of positions without history ids: a partition's log can hold two copies of an arena, after a deletion and a restore.
 
-**Test.** `MergeAfterRestoreTest` in `test_merge_losses.py`, an expected failure (U31).
+**Open (U31).** A restored backup without a lineage, and a position beyond those bounds. Nothing else records that history.
+
+**Cost.** About 15 bytes per leadership in the backup and in the restored record: at most 2 KB per copy. No rule for applying entries changes.
+
+**Tests.** `MergeAfterRestoreTest` in `test_merge_losses.py`, and `CopyLineages`, which has the expected failure.

@@ -31,3 +31,14 @@
   `UnfinishedRestore.DigestsOutlast*` and `DeletedRestores.*`.
 - **Cost.** About 45 bytes of snapshot per digest, until the id is restored. Deleting an unfinished copy no longer frees its id for
   a backup that could write other content under one of its blob names, such as an older one.
+
+## What keeping every id would need (U1)
+
+These designs were examined before 0.5.0, and none was built.
+
+| Design | Obstacle |
+|---|---|
+| Reuse the id once all members have applied the deletion | A member can return with an older disk, which has the blob again |
+| A marker file with the `history_id`, so that a member deletes another copy's blobs at a snapshot | Backfill asks for a blob by name, so a member that has not seen the snapshot yet still gives its stale blob to others |
+| Upload under a temporary id, and rename the blobs with the last one | Safe, but a new rule for applying entries, and a rename that must survive a crash and a replay of the WAL |
+| Fail instead of changing the id | The links end all the same, and the arena could not return to this cluster |

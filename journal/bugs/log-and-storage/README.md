@@ -46,6 +46,7 @@ Consensus, recovery, upgrades, blobs and disks.
 - [A member waits for its log after an interrupted snapshot transfer](bug-member-waits-for-log-after-interrupted-snapshot.md)
 - [A forced survivor without a map cancelled the other's data partitions](bug-minority-survivor-without-a-map.md)
 - [Two builds of 0.3.0 applied an entry differently](bug-mixed-builds-order-commands-differently.md)
+- [A sequencer with another bucket uploaded into it unnoticed (partly open)](bug-other-bucket-gets-uploads.md)
 - [A sequencer with another bucket reported intact arenas as lost](bug-other-bucket-reports-loss.md)
 - [A lagging member's intact blobs were of no use after an upgrade from 0.1.0](bug-own-blobs-in-quarantine.md)
 - [One class's program saves slowed every arena](bug-program-saves-stall-arenas.md)

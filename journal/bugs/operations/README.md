@@ -32,6 +32,7 @@ Certificates, the proxy, alerts, drains and the command line.
 - [Above 64 nodes, the controller's outage isolated idle nodes](bug-idle-nodes-isolated-without-controller.md)
 - [`init --add` refused wildcard listeners](bug-init-add-wildcard-listener.md)
 - [`init --add` assigned the id of a running node](bug-init-assigns-running-id.md)
+- [`init --add` listed removed hosts](bug-init-lists-removed-host.md)
 - [Restarting cut-off gateways and routers resolved all critical alerts](bug-no-alert-for-isolated-restart.md)
 - [A router hands no viewers to a peer with an expired certificate](bug-no-handover-to-expired-peer.md)
 - [The command line misread empty and zero-padded numbers](bug-numeric-arguments.md)

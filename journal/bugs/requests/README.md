@@ -18,6 +18,7 @@ HTTP requests, commands and the cluster map. The [owner directory](../../owner-d
 - [`status ID` named the wrong cause of a pause or a suspension](bug-arena-status-names-wrong-cause.md)
 - [In round 65, most input reports of a class got 429](bug-class-reports-start-a-replay-each.md)
 - [A clear removed a student whom it did not name](bug-clear-truncates-ids.md)
+- [A repeated action or link counted twice during an upgrade (partly open)](bug-key-forgotten-before-finalization.md)
 - [A read got `no_quorum` when its leader changed while the object store hung](bug-new-leader-reported-as-lost-quorum.md)
 - [A new leader accepted a creation from before partitions were added](bug-creation-during-growth-and-failover.md)
 - [One idempotency key made two arenas while partitions were added](bug-creation-during-growth.md)

@@ -165,9 +165,9 @@ Result<std::vector<PlannedNode>> load_existing_nodes(const fs::path& root) {
   return nodes;
 }
 
-/// Adds a copy of the newest node of `role`, with the next id that `registered_ids` lacks.
+/// Adds a copy of the newest node of `role`, with the next id that `used_ids` lacks.
 Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std::string& host,
-                      std::span<const uint32_t> registered_ids) {
+                      std::span<const uint32_t> used_ids) {
   TICKARENA_RETURN_IF_ERROR(validate_host(host));
   const auto model = std::find_if(nodes.rbegin(), nodes.rend(), [&](const PlannedNode& node) {
     return node.config.role == role;
@@ -179,7 +179,7 @@ Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std:
   NodeConfig config = model->config;
   uint32_t number = 1;
   while (make_node_id(role, number) <= config.node_id ||
-         std::ranges::count(registered_ids, make_node_id(role, number).value) > 0) {
+         std::ranges::count(used_ids, make_node_id(role, number).value) > 0) {
     TICKARENA_RETURN_IF_ERROR(validate_node_count(role, std::max(++number, kControllerCount)));
   }
   config.node_id = make_node_id(role, number);
@@ -210,12 +210,12 @@ Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std:
 
 /// Returns the existing nodes, then the new ones.
 Result<std::vector<PlannedNode>> plan_added_nodes(const InitOptions& options,
-                                                  std::span<const uint32_t> registered_ids) {
+                                                  std::span<const uint32_t> used_ids) {
   auto nodes = load_existing_nodes(options.output_directory);
   TICKARENA_RETURN_IF_ERROR(nodes);
   for (const NodeRole role : kNodeRoles) {
     for (const std::string& host : get_role_hosts(options, role)) {
-      TICKARENA_RETURN_IF_ERROR(add_node(*nodes, role, host, registered_ids));
+      TICKARENA_RETURN_IF_ERROR(add_node(*nodes, role, host, used_ids));
     }
   }
   if (std::ranges::none_of(*nodes, &PlannedNode::is_new)) {
@@ -432,9 +432,14 @@ Result<void> write_new_files(const FileSet& files) {
   return {};
 }
 
-/// Replaces the files that list all nodes.
-Result<void> write_node_lists(const fs::path& root, const std::vector<PlannedNode>& nodes,
+/// Replaces the files that list all nodes, other than the removed ones.
+Result<void> write_node_lists(const fs::path& root, std::vector<PlannedNode> nodes,
                               const pb::ClusterSecrets& secrets) {
+  // A node that is only unregistered may not have been installed yet.
+  std::erase_if(nodes, [&](const PlannedNode& node) {
+    return std::ranges::count(secrets.decommissioned_node_ids(), node.config.node_id.value) > 0 &&
+           std::ranges::count(secrets.registered_node_ids(), node.config.node_id.value) == 0;
+  });
   TICKARENA_RETURN_IF_ERROR(
       write_private_file(root / "prometheus-targets.json", format_prometheus_targets(nodes)));
   if (const std::string records = format_dns_records(nodes); !records.empty()) {
@@ -481,9 +486,12 @@ Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
   const Result<pb::ClusterSecrets> secrets = select_cluster_secrets(root, *nodes, prints_json);
   TICKARENA_RETURN_IF_ERROR(secrets);
   if (options.adds_nodes) {
-    // The cluster may have nodes that `root` lacks.
-    nodes = plan_added_nodes(options, {secrets->registered_node_ids().data(),
-                                       static_cast<size_t>(secrets->registered_node_ids_size())});
+    // The cluster may have nodes that `root` lacks. A removed node's id would keep a new node out
+    // of the lists until its start.
+    std::vector<uint32_t> used_ids(secrets->registered_node_ids().begin(),
+                                   secrets->registered_node_ids().end());
+    std::ranges::copy(secrets->decommissioned_node_ids(), std::back_inserter(used_ids));
+    nodes = plan_added_nodes(options, used_ids);
     TICKARENA_RETURN_IF_ERROR(nodes);
   }
   for (PlannedNode& node : *nodes) {

@@ -275,8 +275,10 @@ Result<void> show_cluster_status(ApiClient& client, const ConnectionOptions& con
     store_problem = std::max(store_problem, partition.value("object_store_problem", ""));
   }
   // Neither is a failing object store, which every leader reports.
-  if (!store_problem.empty()) {
-    problems.push_back(store_problem);
+  for (const std::string& problem : {store_problem, cluster->value("bucket_problem", "")}) {
+    if (!problem.empty()) {
+      problems.push_back(problem);
+    }
   }
   if (prints_json) {
     cluster->update({{"is_ready", readiness.has_value()},

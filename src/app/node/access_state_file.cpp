@@ -12,6 +12,8 @@ namespace {
 constexpr const char* kAccessStatePath = "access_state";
 /// A restore changes the state with every map.
 constexpr Duration kWriteIntervalMin = 100ms;
+/// A file that is further behind the node's map counts as unwritable.
+constexpr Duration kWriteLagMax = 2s;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ AccessStateFile::AccessStateFile(Environment& environment, ClusterClient& cluste
                                  const HistoryStore& history_store)
     : environment_(environment),
       history_store_(history_store),
+      map_(cluster.get_map()),
       state_(cluster.get_map_sender().get_access_state()) {
   const Result<pb::ClusterMessage> message =
       read_file(environment.get_file_system(), kAccessStatePath)
@@ -36,8 +39,12 @@ AccessStateFile::AccessStateFile(Environment& environment, ClusterClient& cluste
 
 void AccessStateFile::write_if_outdated() {
   const Instant now = environment_.get_time();
-  if (!is_outdated() || is_writing_ || now < next_write_time_ ||
-      history_store_.get_history_id() == kNoHistory) {
+  const MapObservation current_map{{map_.term(), map_.sequence()}, now};
+  if (!is_outdated()) {
+    stored_map_ = current_map;
+    return;
+  }
+  if (is_writing_ || now < next_write_time_ || history_store_.get_history_id() == kNoHistory) {
     return;
   }
   is_writing_ = true;
@@ -54,10 +61,11 @@ void AccessStateFile::write_if_outdated() {
           return file_system.sync_directory("");
         });
       },
-      [this, result, change_count = state_.get_change_count()] {
+      [this, result, current_map, change_count = state_.get_change_count()] {
         is_writing_ = false;
         if (*result) {
           stored_change_count_ = change_count;
+          stored_map_ = current_map;
         } else if (!has_write_failed_) {
           spdlog::error("cannot write {}: {}", kAccessStatePath, result->error().message);
         }
@@ -67,7 +75,18 @@ void AccessStateFile::write_if_outdated() {
 
 void AccessStateFile::add_load(pb::NodeReport& report) {
   write_if_outdated();
-  report.mutable_load()->set_has_unstored_access_state(is_outdated());
+  if (!is_outdated()) {
+    return;
+  }
+  pb::NodeLoad& load = *report.mutable_load();
+  // After a rollback, the node's map can precede the stored one.
+  if (has_write_failed_ || environment_.get_time() > stored_map_.time + kWriteLagMax ||
+      stored_map_.position > std::pair(map_.term(), map_.sequence())) {
+    load.set_has_unstored_access_state(true);
+  } else {
+    load.set_map_term(stored_map_.position.first);
+    load.set_map_sequence(stored_map_.position.second);
+  }
 }
 
 }  // namespace tickarena

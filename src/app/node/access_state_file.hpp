@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "cluster/cluster_client.hpp"
 
 namespace tickarena {
@@ -15,9 +17,16 @@ class AccessStateFile final : private ClusterObserver {
                   const HistoryStore& history_store);
 
  private:
+  /// The term and sequence of the node's map at `time`.
+  struct MapObservation {
+    std::pair<uint64_t, uint64_t> position;
+    Instant time{};
+  };
+
   void on_map_changed() override { write_if_outdated(); }
   void on_map_offered(const pb::MapOffer& /*offer*/) override { write_if_outdated(); }
-  /// Sets NodeLoad.has_unstored_access_state.
+  /// While the file is outdated, reports the map position that it covers. If writes fail or stall,
+  /// sets NodeLoad.has_unstored_access_state instead, so that nothing waits for this node.
   void add_load(pb::NodeReport& report) override;
 
   [[nodiscard]] bool is_outdated() const {
@@ -27,7 +36,10 @@ class AccessStateFile final : private ClusterObserver {
 
   Environment& environment_;
   const HistoryStore& history_store_;
+  const pb::ClusterMap& map_;
   const AccessState& state_;
+  /// The newest map whose revocations and key states the file has.
+  MapObservation stored_map_;
   uint64_t stored_change_count_ = 0;
   Instant next_write_time_{};
   bool is_writing_ = false;

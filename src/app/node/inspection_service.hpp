@@ -72,6 +72,7 @@ class InspectionService final : private PeerHandler {
     for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
       secrets.add_registered_node_ids(node.description().node_id());
     }
+    *secrets.mutable_decommissioned_node_ids() = cluster_.get_map().decommissioned_node_ids();
     if (const ControllerHostList& hosts = cluster_.get_controller_hosts(); hosts.is_committed()) {
       *secrets.add_controller_hosts() = hosts.get_list();
     }

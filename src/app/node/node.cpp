@@ -17,6 +17,7 @@ pb::NodeDescription describe_node(const NodeConfig& config) {
   description.set_client_url(get_client_url(config));
   description.set_link_url(config.client.link_url);
   description.set_instance_digest(hash_bytes(config.cluster.get_qualified_id()));
+  description.set_object_store_bucket(config.object_store.bucket);
   return description;
 }
 

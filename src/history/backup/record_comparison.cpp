@@ -7,6 +7,7 @@
 #include "base/compression.hpp"
 #include "history/backup/record_order.hpp"
 #include "history/records/arena_blobs.hpp"
+#include "history/records/copy_lineages.hpp"
 #include "history/records/history_chunk.hpp"
 
 namespace tickarena {
@@ -172,7 +173,8 @@ Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& 
                       "into an empty cluster",
                       arena.arena_id(), *field);
   }
-  if (const std::optional<std::string> version = find_dropped_version(stored, *current)) {
+  if (const std::optional<std::string> version = find_dropped_version(stored, *current);
+      version && !has_passed_through(*current, stored)) {
     return make_error(ErrorCode::kConflict,
                       "the cluster keeps its copy of arena_id={}, which has later versions instead "
                       "of this backup's {} and may never have had it; for that version, restore "

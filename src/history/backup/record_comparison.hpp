@@ -20,7 +20,8 @@ Result<bool> continues_record(ApiClient& client, const BackupDirectory& director
                               const pb::ArenaDescription& arena);
 
 /// For an `arena` that continues_record() accepts. Fails with kConflict if
-/// find_differing_setting() or find_dropped_version() names a value.
+/// find_differing_setting() names a value, or find_dropped_version() one that the arena may never
+/// have had.
 Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& stored,
                                       const pb::ArenaDescription& arena);
 

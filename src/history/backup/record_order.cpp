@@ -263,7 +263,8 @@ bool has_equal_remaining_fields(const pb::ArenaRecord& stored, const pb::ArenaRe
        Record::kRetiredStartTicksFieldNumber, Record::kArchivalCountFieldNumber,
        Record::kUsedAtUnixSFieldNumber, Record::kUsedRevisionFieldNumber,
        Record::kUploadedStateHashFieldNumber, Record::kLineagePositionFieldNumber,
-       Record::kBlobDigestsFieldNumber, Record::kPacksFieldNumber});
+       Record::kBlobDigestsFieldNumber, Record::kPacksFieldNumber,
+       Record::kCopyLineagesFieldNumber});
 }
 
 }  // namespace

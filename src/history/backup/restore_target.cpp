@@ -47,6 +47,7 @@ std::string make_restore_key(const std::string& entry, pb::ArenaRecord record) {
   record.clear_used_at_unix_s();
   record.clear_used_revision();
   record.clear_lineage_position();
+  record.clear_copy_lineages();
   record.clear_blob_digests();
   // A repeated import, creation or fork finds its arena by the end of the key.
   return fmt::format("{}{}:{}-{:016x}{}", kKeyPrefix, entry, get_revision(record),

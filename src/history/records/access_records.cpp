@@ -27,6 +27,9 @@ constexpr uint64_t kActionRetentionTickCount = 6 * kTicksPerSecond;
 constexpr int kTickRemovalCountMax = 4'096;
 /// A further action for the same tick is refused with kOverloaded.
 constexpr int kTickActionCountMax = 16;
+/// With fewer unexpired actions than this, those of the uncommitted ticks cannot raise their number
+/// to kRecentActionCountMax.
+constexpr int kBurstActionCountMin = kRecentActionCountMax - 10 * kTickActionCountMax;
 /// Beyond this, withdrawn names are forgotten, and then further names are refused.
 constexpr size_t kApprovedNameCountMax = 2'000;
 
@@ -339,6 +342,36 @@ Result<void> approve_names(pb::ArenaRecord& arena, const pb::AccessChange& chang
 }
 
 }  // namespace
+
+void adapt_to_unprefixed_keys(const pb::ArenaRecord& arena, pb::AccessChange& change) {
+  const auto is_unprefixed = [](const auto& keyed) {
+    return keyed.idempotency_key().size() == kClientKeyHashLength;
+  };
+  const auto& actions = arena.access().recent_actions();
+  if (const std::string& key = change.idempotency_key();
+      is_unprefixed(change) || key.starts_with(kClientKeyPrefix)) {
+    // The first request may have been on the other side of the finalization.
+    const std::string other_key = is_unprefixed(change) ? std::string(kClientKeyPrefix) + key
+                                                        : key.substr(kClientKeyPrefix.size());
+    const auto has_other_key = [&](const auto& keyed) {
+      return keyed.idempotency_key() == other_key;
+    };
+    if ((change.has_command() && std::ranges::any_of(actions, has_other_key)) ||
+        (change.has_created_link() && std::ranges::any_of(arena.access().links(), has_other_key))) {
+      change.set_idempotency_key(other_key);
+    }
+  }
+  // Selects the rule of version 1, which keeps the newest actions at any age. In a burst, that rule
+  // would drop a key that a gateway still repeats.
+  const auto is_unexpired = [&](const pb::SavedAction& action) {
+    return action.tick() + kActionRetentionTickCount >= get_committed_tick(arena).value;
+  };
+  if (change.has_command() && actions.size() <= kRecentActionCountMax &&
+      (is_unprefixed(change) || std::ranges::any_of(actions, is_unprefixed)) &&
+      std::ranges::count_if(actions, is_unexpired) < kBurstActionCountMin) {
+    change.clear_base_revision();
+  }
+}
 
 Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
                                              const pb::AccessChange& change) {

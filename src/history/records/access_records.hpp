@@ -18,6 +18,14 @@ inline constexpr int kRemovedSubjectCountMax = 4'096;
 /// use it from cluster version 6 on, because the nodes of version 5 forget an action after 6 s.
 inline constexpr std::string_view kClientKeyPrefix = "client-";
 
+/// The length of such a key without kClientKeyPrefix. No other key has it.
+inline constexpr size_t kClientKeyHashLength = 32;
+
+/// Rewrites `change` before its proposal, so that the client keys without kClientKeyPrefix are
+/// recognized like those with it, also after the finalization. Every release applies the result
+/// alike.
+void adapt_to_unprefixed_keys(const pb::ArenaRecord& arena, pb::AccessChange& change);
+
 /// Applies a committed change other than one of programs. Its world commands are scheduled for the
 /// arena's next ticks, so they are as durable as the change itself.
 Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,

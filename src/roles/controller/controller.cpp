@@ -42,6 +42,8 @@ constexpr Duration kRegistrationGapMax = 2s;
 constexpr Duration kCreationDelayPerPartition = 40ms;
 /// A node that is down for this long and holds no partition leaves the map.
 constexpr Duration kRemovalDelay = 1h;
+/// Each map and delta lists them. A further one replaces the oldest.
+constexpr size_t kDecommissionedNodeCountMax = 256;
 /// See PlannedSequencer::is_busy. It leaves a margin to kSequencerUtilizationMax.
 constexpr float kBusyUtilizationMin = 0.45F;
 
@@ -107,6 +109,7 @@ StateMachine& Controller::create_state_machine(PartitionId /*partition_id*/) {
 void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   nodes_.clear();
   drained_ids_.clear();
+  decommissioned_ids_.clear();
   revocations_.clear();
   keys_ = {};
   hosts_.Clear();
@@ -176,6 +179,8 @@ void Controller::save_snapshot(SnapshotCallback callback) {
   for (const NodeId node_id : drained_ids_) {
     snapshot.add_drained_node_ids(node_id.value);
   }
+  snapshot.mutable_decommissioned_node_ids()->Assign(decommissioned_ids_.begin(),
+                                                     decommissioned_ids_.end());
   write_revocations(revocations_, *snapshot.mutable_revocations());
   keys_.write_snapshot(snapshot);
   if (hosts_.revision() != 0) {
@@ -187,6 +192,7 @@ void Controller::save_snapshot(SnapshotCallback callback) {
 Result<void> Controller::load_snapshot(ByteView snapshot) {
   nodes_.clear();
   drained_ids_.clear();
+  decommissioned_ids_.clear();
   revocations_.clear();
   keys_ = {};
   hosts_.Clear();
@@ -211,6 +217,7 @@ Result<void> Controller::apply_update(ByteView bytes) {
   }
   for (const pb::NodeDescription& description : update.nodes()) {
     nodes_[NodeId{description.node_id()}] = description;
+    std::erase(decommissioned_ids_, description.node_id());
   }
   for (const pb::PartitionEntry& partition : update.partitions()) {
     partitions_[PartitionId{partition.partition_id()}] = partition;
@@ -230,6 +237,12 @@ Result<void> Controller::apply_update(ByteView bytes) {
   for (const uint32_t node_id : update.removed_node_ids()) {
     nodes_.erase(NodeId{node_id});
     drained_ids_.erase(NodeId{node_id});
+  }
+  for (const uint32_t node_id : update.decommissioned_node_ids()) {
+    if (decommissioned_ids_.size() == kDecommissionedNodeCountMax) {
+      decommissioned_ids_.pop_front();
+    }
+    decommissioned_ids_.push_back(node_id);
   }
   return {};
 }
@@ -762,6 +775,8 @@ pb::ClusterMap Controller::make_map() const {
       *entry.mutable_load() = load->second;
     }
   }
+  map.mutable_decommissioned_node_ids()->Assign(decommissioned_ids_.begin(),
+                                                decommissioned_ids_.end());
   write_revocations(revocations_, *map.mutable_revocations());
   *map.mutable_keys() = keys_.get_registry().serialize();
   return map;

@@ -165,6 +165,8 @@ class Controller final : private StateMachineProvider,
   ControllerOptions options_;
   std::map<NodeId, pb::NodeDescription> nodes_;
   std::set<NodeId> drained_ids_;
+  /// Oldest first.
+  std::deque<uint32_t> decommissioned_ids_;
   /// The time of each revocation, by subject.
   std::map<std::string, int64_t> revocations_;
   KeyStore keys_;

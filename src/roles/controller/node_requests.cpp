@@ -108,6 +108,9 @@ Result<void> add_node_request(const pb::ClusterMap& map, const pb::NodeRequest& 
     update.add_undrained_node_ids(request.node_id());
   } else {
     update.add_removed_node_ids(request.node_id());
+    if (map.cluster_version() >= kSecondClusterVersion) {
+      update.add_decommissioned_node_ids(request.node_id());
+    }
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include "cluster/auth/key_records.hpp"
 #include "cluster/load_warnings.hpp"
 #include "cluster/partition_members.hpp"
+#include "cluster/store_buckets.hpp"
 #include "history/records/engine_records.hpp"
 
 namespace tickarena::api {
@@ -312,6 +313,7 @@ HttpResponse make_cluster_response(const ClusterClient& cluster) {
   return make_json_response(200, {{"nodes", format_array(cluster.get_map().nodes(), format_node)},
                                   {"partitions", partitions},
                                   {"cluster_version", cluster.get_version()},
+                                  {"bucket_problem", describe_other_buckets(cluster.get_map())},
                                   {"warnings", find_load_warnings(cluster.get_map())}});
 }
 

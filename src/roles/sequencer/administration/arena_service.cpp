@@ -6,6 +6,7 @@
 #include "base/assert.hpp"
 #include "base/limits.hpp"
 #include "history/records/access_records.hpp"
+#include "history/records/copy_lineages.hpp"
 #include "log/consensus/configuration.hpp"
 #include "roles/sequencer/administration/home_scan.hpp"
 #include "roles/sequencer/leadership/round_absences.hpp"
@@ -146,6 +147,7 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
     // Nested unknown fields could exceed Protobuf's recursion limit once they are in an entry.
     record.mutable_restored_record()->DiscardUnknownFields();
     record.mutable_restored_record()->clear_lineage_position();
+    trim_copy_lineages(*record.mutable_restored_record(), node.cluster.get_version());
     pb::ArenaProperties& properties = *record.mutable_restored_record()->mutable_properties();
     properties.set_history_id(node.environment.generate_random());
     properties.set_segment_tick_count(node.options.segment_tick_count);
@@ -333,12 +335,15 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
     TICKARENA_RETURN_IF_ERROR(program_service_.admit_change(request.change_access()));
   }
   if (const pb::ArenaRecord* arena = context_.state.find_arena(get_arena_id(request));
-      arena != nullptr && request.change_access().change().has_command()) {
-    const auto live = live_arenas_.find({arena->arena_id()});
+      arena != nullptr && request.has_change_access()) {
     pb::AccessChange& change = *request.mutable_change_access()->mutable_change();
-    change.set_command(add_round_absences(
-        context_, *arena, live != live_arenas_.end() ? &live->second.get_sessions() : nullptr,
-        change.command()));
+    adapt_to_unprefixed_keys(*arena, change);
+    if (change.has_command()) {
+      const auto live = live_arenas_.find({arena->arena_id()});
+      change.set_command(add_round_absences(
+          context_, *arena, live != live_arenas_.end() ? &live->second.get_sessions() : nullptr,
+          change.command()));
+    }
   }
   pb::SequencerEntry entry;
   context_.set_entry_header(entry);

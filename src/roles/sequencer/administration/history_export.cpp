@@ -1,6 +1,7 @@
 // The members of ArenaService that send an arena's history and stored data.
 #include <algorithm>
 
+#include "history/records/copy_lineages.hpp"
 #include "history/records/experiment_records.hpp"
 #include "log/consensus/configuration.hpp"
 #include "roles/sequencer/administration/arena_service.hpp"
@@ -108,12 +109,15 @@ void ArenaService::read_stored_data(const pb::ReadStoredDataRequest& request,
   const ArenaTable& table = context_.state.get_table();
   pb::ArenaRecord trailer;
   *trailer.mutable_lineage_position() = table.get_lineage().get_position();
-  const auto serialize_record = [trailer,
-                                 format = context_.get_record_format()](pb::ArenaRecord record) {
-    // A backup has every blob itself.
-    record.clear_packs();
-    return serialize_arena_record(record, format) + trailer.SerializeAsString();
-  };
+  const auto serialize_record =
+      [trailer, format = context_.get_record_format(),
+       version = context_.node.cluster.get_version(),
+       lineage = make_copy_lineage(table.get_lineage().get_positions())](pb::ArenaRecord record) {
+        append_copy_lineage(record, lineage, version);
+        // A backup has every blob itself.
+        record.clear_packs();
+        return serialize_arena_record(record, format) + trailer.SerializeAsString();
+      };
   if (request.log_generation() != raft::get_generation(context_.term)) {
     responder.send(make_error(ErrorCode::kConflict,
                               "log_generation={} of partition_id={} ended in a forced recovery",

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/store_buckets.hpp"
 #include "history/records/stored_blobs.hpp"
 
 namespace tickarena {
@@ -145,6 +146,11 @@ bool Offloader::is_eviction_due(const pb::ArchivedArena& arena) const {
 }
 
 void Offloader::start_uploads() {
+  if (const ClusterClient& cluster = context_.node.cluster;
+      queued_arena_ids_.empty() ||
+      has_other_bucket(cluster.get_description(), find_common_bucket(cluster.get_map()))) {
+    return;
+  }
   while (!queued_arena_ids_.empty() && uploads_.size() < kUploadJobCountMax && register_origin()) {
     const ArenaId arena_id = queued_arena_ids_.extract(queued_arena_ids_.begin()).value();
     if (!uploads_.contains(arena_id) && !retry_times_.contains(arena_id)) {

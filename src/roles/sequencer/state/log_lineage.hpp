@@ -35,6 +35,9 @@ class LogLineage {
     return positions_.empty() ? pb::LineagePosition() : positions_.back();
   }
 
+  /// Oldest first.
+  [[nodiscard]] const std::vector<pb::LineagePosition>& get_positions() const { return positions_; }
+
   /// Also true for an unset `position`, and for one that precedes the retained leaderships.
   [[nodiscard]] bool contains(const pb::LineagePosition& position) const {
     return position.leadership_id() == 0 ||

@@ -39,6 +39,12 @@ TEST(NodeRemoval, SequencerThatIsCutFromTheControllerLeaderMustStopFirst) {
   sequencer->machine->kill_process();
   test.simulation.run_for(1s);
   EXPECT_EQ(send_request("DELETE", "/v1/nodes/4").status, 204);
+  const pb::ClusterMap& map =
+      test.cluster.select_nodes(NodeRole::kGateway).front()->node->get_cluster().get_map();
+  EXPECT_THAT(map.decommissioned_node_ids(), testing::ElementsAre(4));
+  test.simulation.get_network().heal();
+  test.cluster.start_all_nodes();
+  test.run_until([&] { return map.decommissioned_node_ids().empty(); });
 }
 
 TEST(NodeRemoval, GatewayWithAnOutdatedMapDoesNotReportADrainAsCancelled) {

@@ -473,12 +473,45 @@ TEST_P(RestartBeyondSplit, MemberThatCannotStoreARevocationDoesNotConfirmIt) {
   EXPECT_EQ(revoke_subject().status, 201);
 }
 
+TEST_P(RestartBeyondSplit, MemberWhoseWriteStallsDoesNotConfirmARevocation) {
+  members_[1]->machine->set_disk_task_delay(1min);
+  const HttpResponse response = revoke_subject();
+  EXPECT_EQ(response.status, 504);
+  EXPECT_THAT(response.body, testing::HasSubstr("could not write it to its disk"));
+}
+
 TEST_P(SplitNetwork, UnconfirmedRevocationHoldsBeyondTheSplit) {
   const std::string token = sign_token(Role::kAdmin);
   split_network({gateways_[1]});
   revoke_subject();
   // Expected to fail: journal/revocation-in-a-split.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(list_links(token), 200), "list_links");
+}
+
+TEST_P(RevocationPaths, SteadyStreamOfRevocationsIsConfirmed) {
+  for (dst::SimulatedNode* sequencer : sequencers_) {
+    sequencer->machine->set_disk_task_delay(80ms);
+  }
+  // Each gateway sends its revocations with its reports, whose phases then differ.
+  const Nodes gateways(gateways_.end() - 8, gateways_.end());
+  for (dst::SimulatedNode* gateway : gateways) {
+    gateway->machine->kill_process();
+    test_.cluster.start_node(*gateway);
+    test_.simulation.run_for(31ms);
+  }
+  test_.simulation.run_for(3s);
+  const std::string token = test_.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+  std::vector<std::shared_ptr<std::optional<HttpResponse>>> responses(240);
+  for (size_t index = 0; index < responses.size(); ++index) {
+    const Bytes body = fmt::format(R"({{"subject": "former-{}"}})", index);
+    responses[index] = test_.start_request(*gateways[index % gateways.size()], token,
+                                           {"POST", "/v1/revocations", {}, body});
+    test_.simulation.run_for(30ms);
+  }
+  for (const auto& response : responses) {
+    test_.run_until([&] { return response->has_value(); });
+    ASSERT_EQ(response->value().status, 201) << response->value().body;
+  }
 }
 
 TEST(RevocationRecovery, DirectoryOfAnotherHistoryRevokesNothing) {

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "classroom_cluster.hpp"
 #include "cluster/cluster_health.hpp"
@@ -137,6 +139,60 @@ TEST_F(RollingUpgrade, MatchesAndBackupRecordsHaveTheOlderVersionsBeforeTheFinal
   EXPECT_LT(send_request("POST", kRestoreTarget, make_backup_record(kFirstFormats)).status, 300);
 }
 
+class KeyedRequests : public RollingUpgrade {
+ protected:
+  KeyedRequests() { roll_to(/*is_newer=*/true); }
+
+  uint64_t send_keyed_request(const char* resource, const std::string& key, const Bytes& body,
+                              const char* result_field) {
+    const HttpResponse response = send_request(
+        "POST",
+        fmt::format("/v1/arenas/{}/{}?idempotency_key={}", test_.arena_ids[0], resource, key),
+        body);
+    EXPECT_LT(response.status, 300) << response.body;
+    return nlohmann::json::parse(response.body).at(result_field);
+  }
+
+  /// Returns the action's tick. An empty `key` counts as none.
+  uint64_t send_action(const std::string& key) {
+    return send_keyed_request("actions", key, R"({"action": "resume"})", "tick");
+  }
+
+  uint64_t create_link(const std::string& key) {
+    return send_keyed_request("links", key, R"({"role": "student"})", "id");
+  }
+
+  /// Sends an action without a key once the earlier ones are older than a gateway's retries.
+  void send_later_action() {
+    test_.simulation.run_for(10s);
+    send_action("");
+  }
+};
+
+TEST_F(KeyedRequests, RepetitionCountsOnceBeforeAndAfterTheFinalization) {
+  const uint64_t tick = send_action("first");
+  const uint64_t link_id = create_link("first");
+  send_later_action();
+  EXPECT_EQ(send_action("first"), tick);
+  ASSERT_EQ(finalize_upgrade().status, 200);
+  send_later_action();
+  EXPECT_EQ(send_action("first"), tick);
+  EXPECT_EQ(create_link("first"), link_id);
+  EXPECT_GT(send_action("second"), tick);
+  EXPECT_GT(create_link("second"), link_id);
+}
+
+/// Known issue U35: a burst needs the rule that drops the older keys of cluster version 5.
+TEST_F(KeyedRequests, RepetitionCountsOnceAfterABurstOfActions) {
+  const uint64_t tick = send_action("first");
+  test_.simulation.run_for(10s);
+  for (int index = 0; index < 100; ++index) {
+    send_action("");
+  }
+  const uint64_t repeated_tick = send_action("first");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeated_tick, tick), "repeated_tick");
+}
+
 TEST_F(RollingUpgrade, FinalizationWaitsForANodeThatIsDown) {
   roll_to(/*is_newer=*/true);
   dst::SimulatedNode& simulator = *test_.cluster.select_nodes(NodeRole::kSimulator).front();
@@ -237,6 +293,35 @@ TEST(LargeClusterOfTheOlderVersion, IdleNodesKeepTheirHeartbeatsAndReports) {
   leader->machine->set_paused(true);
   test.simulation.run_for(400ms);
   EXPECT_NE(test.cluster.find_leader(PartitionId{1}), leader);
+}
+
+/// Release 0.4.0 takes revocations only from a map, which it requests 250 ms after an offer.
+TEST(LargeClusterOfTheOlderVersion, ReconnectingGatewayHasTheRevocationsBeforeItKnowsALeader) {
+  dst::ClusterShape shape = make_older_shape();
+  shape.sequencer_count = 6;
+  shape.resources.controller_options.dense_node_count_max = 0;
+  ClassroomCluster test(1, shape, 1);
+  const ClassroomCluster::Nodes sequencers = test.cluster.select_nodes(NodeRole::kSequencer);
+  dst::SimulatedNode* gateway = test.cluster.select_nodes(NodeRole::kGateway).back();
+  const auto set_cut = [&](const ClassroomCluster::Nodes& peers, bool is_cut) {
+    test.set_blocked({gateway}, peers, is_cut);
+    test.set_blocked(peers, {gateway}, is_cut);
+  };
+  set_cut(sequencers, true);
+  ASSERT_EQ(send_admin_request(test, "POST", "/v1/revocations", R"({"subject": "ada"})").status,
+            201);
+  test.simulation.run_for(7s);
+  // These do not host the controller, whose leader always sends its map.
+  set_cut({sequencers.begin() + 3, sequencers.end()}, false);
+  const ClusterClient& view = gateway->node->get_cluster();
+  ASSERT_TRUE(test.simulation.run_until(
+      [&] {
+        return std::ranges::any_of(view.get_map().partitions(), [&](const auto& partition) {
+          return view.find_leader({partition.partition_id()}).has_value();
+        });
+      },
+      10s));
+  EXPECT_EQ(view.get_map().revocations_size(), 1);
 }
 
 }  // namespace

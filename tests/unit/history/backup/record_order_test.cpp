@@ -94,7 +94,7 @@ TEST(RecordOrder, LossOfEveryFieldOfTheRecordIsNoticedUnlessItIsListed) {
           "properties.segment_bytes", "properties.history_id", "properties.former_arena_ids",
           "checkpoints", "kept_checkpoints", "checkpoint_count", "first_tick", "start_digest",
           "retired_start_ticks", "archival_count", "used_at_unix_s", "used_revision",
-          "uploaded_state_hash", "lineage_position", "blob_digests", "packs"));
+          "uploaded_state_hash", "lineage_position", "blob_digests", "packs", "copy_lineages"));
 }
 
 TEST(RecordOrder, LossOfEveryFieldOfAProgramIsNoticedUnlessItIsListed) {

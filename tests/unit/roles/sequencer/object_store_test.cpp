@@ -96,6 +96,28 @@ TEST_F(ObjectStorage, DeletionWaitsForALeaderWithTheBucketOfTheUpload) {
   EXPECT_THAT(bucket->objects, testing::IsEmpty());
 }
 
+TEST_F(ObjectStorage, LeaderWithAnotherBucketThanMostSequencersUploadsNothing) {
+  for (const NodeId node_id : kSequencerIds) {
+    bucket_names[node_id] = "former";
+  }
+  start_members();
+  for (const NodeId node_id : {node_b, node_c}) {
+    bucket_names[node_id] = "history";
+    restart_node(node_id);
+    simulation.run_for(3s);
+  }
+  const size_t object_count = bucket->objects.size();
+  get_gateway().set_watched(node_a, arena_id, false);
+  commands = run_lesson();
+  simulation.run_for(40s);
+  ASSERT_EQ(clusters.at(node_a)->find_leader(get_partition_id(arena_id)), node_a);
+  EXPECT_EQ(bucket->objects.size(), object_count);
+  bucket_names[node_a] = "history";
+  restart_sequencers();
+  wait_for_eviction();
+  EXPECT_EQ(export_commands(), commands);
+}
+
 TEST_F(ObjectStorage, RunningArenaKeepsALevelNumberOfFiles) {
   start_members();
   const auto& handle = open_session({});

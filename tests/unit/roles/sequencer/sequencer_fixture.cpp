@@ -60,6 +60,7 @@ void SequencerFixture::start_node(NodeId node_id) {
   pb::NodeDescription description;
   description.set_node_id(node_id.value);
   description.set_zone(machine.get_host());
+  description.set_object_store_bucket(bucket_names[node_id]);
   description.set_peer_address(get_address(node_id));
   description.set_role(node_id < kFirstSimulatorId ? pb::NODE_ROLE_SEQUENCER
                        : node_id < kGatewayId      ? pb::NODE_ROLE_SIMULATOR

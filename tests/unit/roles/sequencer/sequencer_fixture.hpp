@@ -86,6 +86,8 @@ class SequencerFixture : public testing::Test {
   Simulation simulation;
   /// The object store of the sequencers that start while it has a value and `uses_bucket` is set.
   std::optional<SimulatedBucket> bucket;
+  /// The object_store.bucket that a sequencer reports from its next start on.
+  std::map<NodeId, std::string> bucket_names;
   bool uses_bucket = true;
   SequencerOptions options;
   /// Replaces the field of `options`, so that tests can name arenas and files.
