@@ -170,6 +170,15 @@ class DomainTest(DeploymentTest):
         self.assertIn("is also the name of a host", result.stderr)
         self.assertFalse(self.output_directory.exists())
 
+    def test_added_host_with_the_name_of_the_domain_is_refused(self):
+        command = [EXECUTABLE, "init", "--output-directory", self.output_directory]
+        subprocess.check_output(
+            [*command, "--metrics-trusted-network", "--domain", DOMAIN, *self.hosts]
+        )
+        result = subprocess.run([*command, "--add", DOMAIN], capture_output=True, text=True)
+        self.assertIn("is also the name of a host", result.stderr)
+        self.assertFalse((self.output_directory / "hosts" / DOMAIN).exists())
+
     def test_invalid_domain_is_refused(self):
         for domain in ["10.0.0.1", "https://arena.test", "*.arena.test", "arena.test:0x"]:
             command = [EXECUTABLE, "init", "--output-directory", self.output_directory]

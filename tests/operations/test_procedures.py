@@ -106,6 +106,12 @@ class ProcedureTest(DeploymentTest):
         new_directory = self.directory / "new_academy"
         run_local_command("init", "--output-directory", new_directory, *self.hosts)
         node_ids = list(self.config_files)
+        for node_id, config_file in self.config_files.items():
+            prefix = new_directory / config_file.relative_to(self.output_directory).with_suffix("")
+            for suffix in ".crt", ".key":
+                prefix.with_suffix(suffix).unlink()
+            options = "--ca-directory", new_directory, "--node", str(node_id)
+            run_local_command("certificate", *options, "--output-prefix", prefix)
 
         def install_files(*patterns: str) -> None:
             for pattern in patterns:

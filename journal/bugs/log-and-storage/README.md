@@ -43,6 +43,7 @@ Consensus, recovery, upgrades, blobs and disks.
 - [Intact objects were reported as lost, and a real loss was forgotten](bug-intact-objects-reported-lost.md)
 - [The SDKs did not retry `io_error`](bug-io-error-not-retried.md)
 - [Opening archived arenas, or one import, stalled other classes](bug-large-records-stall-arenas.md)
+- [One sequencer that could not use the object store kept its evicted arenas from waking (open)](bug-leader-without-store.md)
 - [A member waits for its log after an interrupted snapshot transfer](bug-member-waits-for-log-after-interrupted-snapshot.md)
 - [A forced survivor without a map cancelled the other's data partitions](bug-minority-survivor-without-a-map.md)
 - [Two builds of 0.3.0 applied an entry differently](bug-mixed-builds-order-commands-differently.md)

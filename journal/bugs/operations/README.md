@@ -9,6 +9,7 @@ Certificates, the proxy, alerts, drains and the command line.
 - [Endless handovers, and a drain that never ended](bug-5.16-handover-loop-and-last-controller.md)
 - [Log lines went into the restart marker](bug-5.19-closed-standard-streams.md)
 - [A full router did not name a drained router that had room](bug-5.7-full-router-omits-drained-router.md)
+- [`init --add` accepted a host with the domain's name, and the CA's replacement assumed the ids of `init`](bug-added-host-named-like-domain.md)
 - [Adding a node removed a renewed certificate from the proxy](bug-added-node-drops-renewed-certificate.md)
 - [Messages and entries were added without a cluster version](bug-additions-without-cluster-version.md)
 - [Every check accepted a certificate without its intermediate](bug-certificate-without-intermediate.md)
@@ -36,6 +37,7 @@ Certificates, the proxy, alerts, drains and the command line.
 - [Restarting cut-off gateways and routers resolved all critical alerts](bug-no-alert-for-isolated-restart.md)
 - [A router hands no viewers to a peer with an expired certificate](bug-no-handover-to-expired-peer.md)
 - [The command line misread empty and zero-padded numbers](bug-numeric-arguments.md)
+- [A leader of 0.4.0 accepted a restore of engine 5, and the arena was suspended for good](bug-old-leader-accepts-newer-engine.md)
 - [Reinstalling a host after a change of the CA broke its nodes](bug-outdated-node-certificates.md)
 - [Two local clusters can reserve one port](bug-port-reservation-not-exclusive.md)
 - [One gateway without a map made commands fail behind HAProxy](bug-proxy-keeps-gateway-without-map.md)

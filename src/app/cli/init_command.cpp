@@ -213,6 +213,7 @@ Result<std::vector<PlannedNode>> plan_added_nodes(const InitOptions& options,
                                                   std::span<const uint32_t> used_ids) {
   auto nodes = load_existing_nodes(options.output_directory);
   TICKARENA_RETURN_IF_ERROR(nodes);
+  const auto existing_count = std::ssize(*nodes);
   for (const NodeRole role : kNodeRoles) {
     for (const std::string& host : get_role_hosts(options, role)) {
       TICKARENA_RETURN_IF_ERROR(add_node(*nodes, role, host, used_ids));
@@ -220,6 +221,16 @@ Result<std::vector<PlannedNode>> plan_added_nodes(const InitOptions& options,
   }
   if (std::ranges::none_of(*nodes, &PlannedNode::is_new)) {
     return make_error(ErrorCode::kInvalidArgument, "--add needs at least one host");
+  }
+  const auto shares_domain = [](const PlannedNode& node) {
+    return !node.config.client.shared_address.empty();
+  };
+  // Only a new host is refused, because earlier releases accepted such a host.
+  if (const auto model = std::ranges::find_if(*nodes, shares_domain); model != nodes->end()) {
+    const std::string domain = get_domain(model->config);
+    if (check_domain_is_no_host(domain, {nodes->begin(), nodes->begin() + existing_count})) {
+      TICKARENA_RETURN_IF_ERROR(check_domain_is_no_host(domain, *nodes));
+    }
   }
   TICKARENA_RETURN_IF_ERROR(validate_nodes(*nodes));
   return nodes;

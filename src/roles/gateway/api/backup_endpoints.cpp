@@ -5,6 +5,7 @@
 #include "base/limits.hpp"
 #include "history/experiment/restore_validation.hpp"
 #include "history/records/blob_names.hpp"
+#include "history/records/engine_version_check.hpp"
 #include "history/records/serial_numbers.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
@@ -168,13 +169,15 @@ Result<void> BackupEndpoints::restore_record(const CallPointer& call) {
   TICKARENA_RETURN_IF_ERROR(partition_id);
   run_in_background<pb::ArenaRequest>(
       environment_,
-      [body = std::move(call->request.body), format = cluster_.get_formats().partition_format] {
-        return parse_restored_record(body, format).map([](pb::ArenaRecord arena) {
-          add_former_arena_id(*arena.mutable_properties());
-          pb::ArenaRequest request;
-          request.mutable_restore()->set_record(arena.SerializeAsString());
-          return request;
-        });
+      [body = std::move(call->request.body),
+       formats = cluster_.get_formats()]() -> Result<pb::ArenaRequest> {
+        Result<pb::ArenaRecord> arena = parse_restored_record(body, formats.partition_format);
+        TICKARENA_RETURN_IF_ERROR(arena);
+        TICKARENA_RETURN_IF_ERROR(check_engine_version(*arena, formats.engine_version));
+        add_former_arena_id(*arena->mutable_properties());
+        pb::ArenaRequest request;
+        request.mutable_restore()->set_record(arena->SerializeAsString());
+        return request;
       },
       std::bind_front(&BackupEndpoints::submit_backup_request, this, call, *partition_id));
   return {};

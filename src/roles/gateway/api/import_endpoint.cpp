@@ -62,7 +62,8 @@ Result<void> ImportEndpoint::import_experiment(const CallPointer& call) {
   const auto response = std::make_shared<ProgressResponse>(call);
   ImportJob::Request request{.owner = call->claims.subject,
                              .read_file = call->request.read_body,
-                             .lease = std::move(*lease)};
+                             .lease = std::move(*lease),
+                             .engine_version_max = cluster_.get_formats().engine_version};
   request.check_credential = [this, credential = make_credential(call->claims)] {
     return authority_.check_credential(credential);
   };

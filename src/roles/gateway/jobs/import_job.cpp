@@ -1,6 +1,7 @@
 #include "roles/gateway/jobs/import_job.hpp"
 
 #include "history/records/arena_blobs.hpp"
+#include "history/records/engine_version_check.hpp"
 #include "simulation/replay/logged_ticks.hpp"
 
 namespace tickarena {
@@ -94,6 +95,10 @@ void ImportJob::advance() {
          rename_blob(next_blob_->name(), {arena_->arena_id()}) != arena_->next_blob_name()) {
     next_blob_ = importer_.take_blob();
   }
+  if (const Result<void> checked = check_engine_versions(); !checked) {
+    finish(checked);
+    return;
+  }
   is_step_running_ = next_blob_ || !importer_.needs_input();
   if (next_blob_ && !arena_) {
     find_or_create_arena();
@@ -114,6 +119,14 @@ void ImportJob::advance() {
         environment_, [this] { return importer_.run_slice(start_slice_timer(environment_)); },
         std::bind_front(&ImportJob::finish_step, shared_from_this()));
   }
+}
+
+Result<void> ImportJob::check_engine_versions() const {
+  if (!next_blob_) {
+    return {};
+  }
+  TICKARENA_RETURN_IF_ERROR(check_engine_version(*next_blob_, request_.engine_version_max));
+  return check_engine_version(importer_.get_record(), request_.engine_version_max);
 }
 
 void ImportJob::finish_step(const Result<void>& result) {

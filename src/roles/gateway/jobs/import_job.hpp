@@ -18,6 +18,8 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
     std::string owner;
     BodyReader read_file;
     UsageLease lease;
+    /// That of the cluster version.
+    uint32_t engine_version_max = UINT32_MAX;
     /// Precedes every step, so that a revocation of the owner's token ends the import.
     std::function<Result<void>()> check_credential;
     /// Creates the arena for `record`, or finds that of an earlier import.
@@ -40,6 +42,8 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
   void read_ahead();
   /// Starts the next step, unless one is in progress or needs input.
   void advance();
+  /// Of what the next step would store.
+  [[nodiscard]] Result<void> check_engine_versions() const;
   void finish_step(const Result<void>& result);
   void find_or_create_arena();
   void update_arena(const Result<pb::ArenaDescription>& arena);

@@ -7,6 +7,7 @@
 #include "base/limits.hpp"
 #include "history/records/access_records.hpp"
 #include "history/records/copy_lineages.hpp"
+#include "history/records/engine_version_check.hpp"
 #include "log/consensus/configuration.hpp"
 #include "roles/sequencer/administration/home_scan.hpp"
 #include "roles/sequencer/leadership/round_absences.hpp"
@@ -98,30 +99,6 @@ ArenaId get_arena_id(const pb::ArenaRequest& request) {
     default:
       return {};
   }
-}
-
-/// Returns the newest engine version that a restore or an import names.
-uint32_t find_newest_engine_version(const pb::ControlRecord& record) {
-  uint32_t version = std::max(record.restored_record().properties().engine_version(),
-                              record.uploaded_blob().engine_version());
-  for (const auto* upgrades :
-       {&record.restored_record().engine_upgrades(), &record.uploaded_blob().engine_upgrades()}) {
-    for (const pb::EngineUpgrade& upgrade : *upgrades) {
-      version = std::max(version, upgrade.previous_version());
-    }
-  }
-  return version;
-}
-
-/// Until an upgrade is finalized, the earlier release must be able to run every arena.
-Result<void> check_engine_version(const pb::ControlRecord& record, uint32_t version_max) {
-  if (const uint32_t version = find_newest_engine_version(record); version > version_max) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the data has engine_version={}, and the cluster has {}; upgrade all nodes, "
-                      "and run `tickarena finalize-upgrade`",
-                      version, version_max);
-  }
-  return {};
 }
 
 /// Translates a request that changes the replicated state.
@@ -348,8 +325,9 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   pb::SequencerEntry entry;
   context_.set_entry_header(entry);
   TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
-  TICKARENA_RETURN_IF_ERROR(
-      check_engine_version(entry.records(0), context_.node.cluster.get_formats().engine_version));
+  const uint32_t version_max = context_.node.cluster.get_formats().engine_version;
+  TICKARENA_RETURN_IF_ERROR(check_engine_version(entry.records(0).restored_record(), version_max));
+  TICKARENA_RETURN_IF_ERROR(check_engine_version(entry.records(0).uploaded_blob(), version_max));
   TICKARENA_RETURN_IF_ERROR(check_import_quota(context_.state, entry.records(0).restored_record()));
   set_record_times(*entry.mutable_records(0));
   entry.set_deadline_ns(to_nanoseconds(context_.node.environment.get_time()));

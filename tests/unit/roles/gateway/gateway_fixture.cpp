@@ -65,6 +65,7 @@ void ScriptedSequencer::publish_map() {
   pb::ClusterMap map;
   map.set_term(1);
   map.set_sequence(++map_sequence_);
+  map.set_cluster_version(cluster_version);
   for (const std::string& subject : revoked_subjects) {
     if (const auto record = parse_key_record(subject, 1)) {
       *map.mutable_keys()->add_entries() = *record;

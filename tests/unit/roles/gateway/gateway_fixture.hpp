@@ -47,6 +47,7 @@ class ScriptedSequencer final : private PeerHandler {
   pb::PartitionEntry first_partition;
   /// Of the next map.
   bool has_second_partition = true;
+  ClusterVersion cluster_version = kFirstClusterVersion;
   std::set<std::string> revoked_subjects;
   std::map<ArenaId, pb::ArenaDescription> arenas;
   /// Omits the requests for the owner directory.

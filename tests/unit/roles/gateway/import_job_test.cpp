@@ -4,6 +4,7 @@
 
 #include "gateway_fixture.hpp"
 #include "history/experiment/experiment_file.hpp"
+#include "history/records/arena_blobs.hpp"
 #include "simulation/physics/engine.hpp"
 #include "support/simulation.hpp"
 #include "world_support/recorded_arena.hpp"
@@ -135,6 +136,40 @@ TEST_F(SlowImport, EndsAtItsTimeout) {
   EXPECT_THAT(get_error_after_pause(121min), testing::HasSubstr("maximum of 120 minutes"));
 }
 
+/// Its sequencer accepts any engine version, like one of release 0.4.0.
+using UnfinalizedCluster = GatewayFixture;
+
+TEST_F(UnfinalizedCluster, GatewayRefusesDataOfTheNewerEngine) {
+  pb::ArenaRecord record;
+  record.set_first_tick(1);
+  record.mutable_tail()->set_first_tick(1);
+  record.mutable_properties()->set_idempotency_key("key");
+  record.mutable_properties()->set_engine_version(physics::kEngineVersion);
+  pb::ExperimentHeader header;
+  header.set_name("run");
+  header.set_engine_version(physics::kEngineVersion);
+  header.set_first_tick(1);
+  header.set_last_tick(1);
+  header.set_verified_tick(1);
+  RecordedArena source(R"({"kind": "pile", "bodies": 3})", 1);
+  source.run_tick();
+  pb::HistoryPage page = source.make_page({1}, {1}, {1});
+  page.set_scene(source.get_scene());
+  ExperimentFileEncoder encoder;
+  Bytes file = encoder.encode_header(header);
+  file += encoder.encode_page(page);
+  const std::string token = sign_token(Role::kAdmin, std::nullopt, "admin");
+  for (const auto& [target, body] :
+       {std::pair("/v1/restore/record?partition_id=1",
+                  serialize_arena_record(record, kFirstFormats.partition_format)),
+        std::pair("/v1/experiments", file)}) {
+    EXPECT_THAT(call_api(token, "POST", target, body).raw.body,
+                testing::HasSubstr("the data has engine_version=5"))
+        << target;
+  }
+  EXPECT_TRUE(std::ranges::none_of(sequencer.arena_requests, &pb::ArenaRequest::has_restore));
+}
+
 using RepeatedFork = GatewayFixture;
 
 TEST_F(RepeatedFork, ReadsNoHistory) {
@@ -172,6 +207,9 @@ TEST_F(RepeatedFork, ReadsNoHistory) {
 class ConcurrentImport : public GatewayFixture {
  protected:
   ConcurrentImport() {
+    sequencer.cluster_version = kSecondClusterVersion;
+    sequencer.publish_map();
+    simulation.run_for(1s);
     RecordedArena source(R"({"kind": "pile", "bodies": 3})", 1);
     source.run_tick();
     page = source.make_page({1}, {1}, {1});

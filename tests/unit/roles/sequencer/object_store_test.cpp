@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -273,6 +274,25 @@ TEST_F(ObjectStorage, SequencerWithoutTheStoreNamesTheCause) {
   uses_bucket = false;
   restart_sequencers();
   EXPECT_THAT(read_tick(1).error_message(), HasSubstr("has no [object_store] table"));
+}
+
+/// Known issue U36: only the leader reads the store, and its failure moves no leadership.
+TEST_F(ObjectStorage, EvictedArenaIsReadWhileOnlyItsLeaderCannotUseTheStore) {
+  evict_lesson();
+  uses_bucket = false;
+  restart_sequencers();
+  uses_bucket = true;
+  const NodeId leader_id = wait_for_leader();
+  for (const NodeId node_id : kSequencerIds) {
+    if (node_id != leader_id) {
+      restart_node(node_id);
+      simulation.run_for(3s);
+    }
+  }
+  std::ignore = read_tick(1);
+  simulation.run_for(60s);
+  const std::string message = read_tick(1).error_message();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(message, ""), "has no [object_store] table");
 }
 
 TEST_F(ObjectStorage, MissingOrDamagedObjectIsReportedUntilItReturns) {
