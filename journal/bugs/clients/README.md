@@ -22,6 +22,7 @@ The client core and the SDKs.
 - [The TypeScript SDK ignored options that are class getters](bug-command-ignores-getters.md)
 - [A client sent an old command after a sleep](bug-command-sent-after-sleep.md)
 - [The results CSV misled spreadsheets, and history rows differed between clients](bug-csv-differs.md)
+- [A move was blocked on an open floor after a late command](bug-delayed-drive-counts-as-stall.md)
 - [One faulty host behind a domain made joins fail or take 60 s](bug-faulty-host-of-a-domain.md)
 - [`open_gripper()` returned although its command was refused](bug-gripper-hides-refusal.md)
 - [The Gymnasium environment broke four rules of its interface](bug-gymnasium-contract.md)

@@ -251,7 +251,9 @@ void RoverMotion::detect_obstacle(const Drive& drive) {
     const double velocity = is_turning ? state_.angular_velocity * kHalfTrackM : state_.velocity_x;
     const bool is_stalled =
         speed != 0 && velocity / std::clamp(speed, -2 * kFloorSpeedMin, 2 * kFloorSpeedMin) < 0.1;
-    stalled_step_count_ = is_stalled ? stalled_step_count_ + step_count : 0;
+    // The steps of an unexpected delay did not run under this drive.
+    const uint64_t expected_step_count = std::min(step_count, 2 * drive.period_ticks);
+    stalled_step_count_ = is_stalled ? stalled_step_count_ + expected_step_count : 0;
     drive.speeds == Speeds{} ? check_brake() : estimate_friction(drive);
   }
   check_friction_progress(step_count);
@@ -394,6 +396,7 @@ world::DriveCommand RoverMotion::make_drive(const Speeds& speeds) {
   const double forward = speeds.forward + std::copysign(friction_speed, speeds.forward);
   drive_ = {.sent_tick = tick_,
             .sent_step_count = step_count_,
+            .period_ticks = get_period_ticks(),
             .speeds = speeds,
             .duration_ticks = static_cast<uint8_t>(std::ceil(duration_ticks)),
             .friction_speed = friction_speed};

@@ -53,6 +53,8 @@ class RoverMotion {
   struct Drive {
     Tick sent_tick;
     uint64_t sent_step_count = 0;
+    /// As expected when it was sent.
+    uint64_t period_ticks = 0;
     Speeds speeds;
     uint8_t duration_ticks = 0;
     std::optional<Tick> applied_tick;

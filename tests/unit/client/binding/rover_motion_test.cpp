@@ -421,6 +421,28 @@ TEST(RoverMotionFaults, SingleStepsCountAsOneStepEach) {
   }
 }
 
+TEST(RoverMotionFaults, DelayOfADriveIsNoStallWhileTheRoverMovesTheOtherWay) {
+  for (int outage_start = 10; outage_start < 20; ++outage_start) {
+    for (const bool is_paused : {false, true}) {
+      constexpr int kOutageTicks = 70;
+      const int outage_end = outage_start + kOutageTicks;
+      SCOPED_TRACE(fmt::format("outage_start={} is_paused={}", outage_start, is_paused));
+      MotionTest test(0);
+      test.get_disturbance = [&](int tick_index) -> std::vector<world::Command> {
+        if (tick_index == outage_end - 20) {
+          const physics::Fixed speed = physics::to_fixed(-4);
+          return {world::DriveCommand{.left_speed = speed, .right_speed = speed, .duration_ticks = 30}};
+        }
+        if (is_paused && (tick_index == outage_end - 1 || tick_index == outage_end + 30)) {
+          return {world::SetPausedCommand{tick_index < outage_end}};
+        }
+        return {};
+      };
+      EXPECT_EQ(test.run_motion(make_drive(4), {2, 0, outage_start, kOutageTicks}), "ok");
+    }
+  }
+}
+
 TEST(RoverMotionFaults, MotionThatIsDisturbedWithoutEndIsBlocked) {
   for (const int delay_ticks : {1, 120, 240}) {
     MotionTest test;
