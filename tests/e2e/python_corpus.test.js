@@ -104,6 +104,7 @@ const libraryTodo =
   "known issue: MicroPython's built-in functions and modules differ from CPython's";
 for (const [expression, expected] of [
   ['f"{2.5:.0e}"', "2e+00"],
+  ['(lambda template: template % 2.5)("%.0f")', "2"],
   ["True & True", "True"],
   ["range(3) == range(3)", "True"],
   ["dict([([1], 2)])", "no result"],

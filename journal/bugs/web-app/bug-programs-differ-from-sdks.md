@@ -20,4 +20,4 @@ A further independent test showed that the check still refused a range within a 
 Running nested coroutines from a list would help only functions that wait, and was not built.
 
 **Tests.** The programs about keyword arguments, dictionaries and order in `python_corpus.txt`, and "JavaScript can wait for the input deadline" in `web_languages.test.js`.
-Expected to fail: "a function that waits recurses 500 deep" and four expressions in `python_corpus.test.js`.
+Expected to fail: "a function that waits recurses 500 deep" and five expressions in `python_corpus.test.js`.

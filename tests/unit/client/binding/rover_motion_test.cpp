@@ -431,7 +431,8 @@ TEST(RoverMotionFaults, DelayOfADriveIsNoStallWhileTheRoverMovesTheOtherWay) {
       test.get_disturbance = [&](int tick_index) -> std::vector<world::Command> {
         if (tick_index == outage_end - 20) {
           const physics::Fixed speed = physics::to_fixed(-4);
-          return {world::DriveCommand{.left_speed = speed, .right_speed = speed, .duration_ticks = 30}};
+          return {
+              world::DriveCommand{.left_speed = speed, .right_speed = speed, .duration_ticks = 30}};
         }
         if (is_paused && (tick_index == outage_end - 1 || tick_index == outage_end + 30)) {
           return {world::SetPausedCommand{tick_index < outage_end}};
