@@ -88,11 +88,26 @@ Budget sum_memory(std::span<const LoadedNode> nodes) {
   return memory_mib;
 }
 
+double find_simulator_memory_mib_min(std::span<const LoadedNode> nodes) {
+  double memory_mib_min = Capacity().simulator_memory_mib_min;
+  std::map<uint64_t, int> member_counts;
+  for (const auto& [entry, load, simulator_load] : nodes) {
+    if (is_simulator_in_service(*entry) && load->memory_limit_mib() != 0) {
+      const int member_count =
+          load->memory_group_id() != 0 ? ++member_counts[load->memory_group_id()] : 1;
+      memory_mib_min =
+          std::min(memory_mib_min, static_cast<double>(load->memory_limit_mib()) / member_count);
+    }
+  }
+  return memory_mib_min;
+}
+
 }  // namespace
 
 Capacity compute_capacity(std::span<const LoadedNode> nodes) {
   const std::map<uint64_t, CpuSetUsage> cpu_sets = sum_cpu_sets(nodes);
-  Capacity capacity{.memory_mib = sum_memory(nodes)};
+  Capacity capacity{.memory_mib = sum_memory(nodes),
+                    .simulator_memory_mib_min = find_simulator_memory_mib_min(nodes)};
   std::map<std::string_view, ZoneCapacity> zones;
   std::vector<uint32_t> congestion_durations_ms;
   for (const auto& [entry, load, simulator_load] : nodes) {

@@ -33,6 +33,8 @@ struct Capacity {
   Budget hot_cores;
   /// Unlimited unless every simulator reports a memory limit.
   Budget memory_mib{.limit = std::numeric_limits<double>::infinity()};
+  /// The lowest memory limit of a simulator. Those that share a limit have equal parts of it.
+  double simulator_memory_mib_min = std::numeric_limits<double>::infinity();
   /// True while memory or the sequencer's own thread admits no arena.
   bool is_closed = false;
   /// For how long most simulators' ticks have been queueing; see CongestionMeter.

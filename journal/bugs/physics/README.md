@@ -74,5 +74,6 @@ The stepper, the world and scenes.
 - [A heavy ball on a chain gained energy at a wall](bug-wrecking-ball-gains-energy.md)
 - [A student whose device was silent won a round of sumo](bug-silent-student-wins.md)
 - [The limit of 16 held bodies counted commands](bug-hold-limit-counts-entries.md)
+- [Students who woke an upgraded arena were never silent](bug-silence-in-upgraded-arena.md)
 - [A cleared student was eliminated from a round that newcomers could join](bug-cleared-student-eliminated.md)
 - [An exported scene lost a team's area](bug-export-loses-team-area.md)

@@ -25,4 +25,6 @@ Replicas, suspension and admission.
 - [A cluster that loses its controller at capacity stays at capacity](bug-stale-capacity-without-controller.md)
 - [A suspension outlasted the restarts that caused it](bug-suspension-outlasts-its-cause.md)
 - [Three restarts kept a sequencer from leading for ten minutes](bug-restarts-mark-node-noisy.md)
+- [The restart of one simulator doubled the memory of the others](bug-restart-doubles-memory.md)
+- [A restart of simulators admitted waiting arenas](bug-restart-admits-waiting-arenas.md)
 - [A replica on a slow host lagged without a bound](bug-unbounded-replica-lag.md)

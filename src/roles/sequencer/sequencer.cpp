@@ -161,6 +161,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
   void on_peer_disconnected(NodeId node_id, CloseReason reason) override {
     node_.connections.remove_gateway(node_id);
+    capacity_.handle_disconnection(node_id, node_.environment.get_time());
     visit_leaders([&](PartitionLeader& leader) { leader.handle_disconnection(node_id, reason); });
   }
 

@@ -23,6 +23,10 @@ constexpr Duration kRevocableDuration = 60s;
 constexpr Duration kPacingDuration = 30s;
 constexpr double kPacedGrowth = 0.02;
 constexpr Duration kLogInterval = 5s;
+/// Optional checkpoints use the memory above kMemoryUtilizationMax: this part of a simulator's
+/// limit per kCheckpointLifetime, which covers a world's copy and the retention of its bytes.
+constexpr double kCheckpointMemoryFraction = 0.1;
+constexpr Duration kCheckpointLifetime = 4s;
 
 double get_arena_core_count(Duration tick_cost) {
   return limits::kReplicaCount * get_replica_core_count(tick_cost);
@@ -78,6 +82,19 @@ void AdmissionQueue::request_admission(AdmissionTicket& ticket, Duration expecte
   ticket.waiting_since_ = now;
   waiting_tickets_.push_back(ticket);
   try_admit(ticket, /*draw=*/0, now);
+}
+
+bool AdmissionQueue::try_reserve_checkpoint(uint32_t memory_kib, Instant now) {
+  const double budget_fraction = (memory_kib / 1024.0) / (share_ * kCheckpointMemoryFraction *
+                                                          capacity_.simulator_memory_mib_min);
+  const Instant released_at =
+      std::max(checkpoints_released_at_, now) +
+      std::chrono::duration_cast<Duration>(std::min(budget_fraction, 2.0) * kCheckpointLifetime);
+  if (released_at > now + kCheckpointLifetime) {
+    return false;
+  }
+  checkpoints_released_at_ = released_at;
+  return true;
 }
 
 void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now) {

@@ -44,6 +44,9 @@ class AdmissionQueue {
   /// Admits `ticket` or queues it. Does nothing if it is admitted or queued already.
   void request_admission(AdmissionTicket& ticket, Duration expected_tick_cost,
                          uint32_t expected_memory_kib, Instant now);
+  /// Returns false if the simulators lack the memory for an optional checkpoint of a world of
+  /// `memory_kib`, beside the recent ones.
+  [[nodiscard]] bool try_reserve_checkpoint(uint32_t memory_kib, Instant now);
 
  private:
   using Tickets =
@@ -75,6 +78,8 @@ class AdmissionQueue {
   Tickets revocable_tickets_;
   /// One element per recent set_capacity().
   std::deque<UnreportedLoad> unreported_loads_{1};
+  /// The budget of optional checkpoints is complete again at this time.
+  Instant checkpoints_released_at_ = Instant::min();
   Instant shed_at_ = Instant::min();
   Instant logged_at_ = Instant::min();
 };

@@ -1,5 +1,7 @@
 #include "roles/sequencer/leadership/capacity_tracker.hpp"
 
+#include <algorithm>
+#include <cmath>
 #include <deque>
 #include <vector>
 
@@ -9,6 +11,12 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kDirectReportLifetime = 1s;
+/// The loads may show an exit this long before its link closes.
+constexpr Duration kCapacityHistoryDuration = 1s;
+/// Within this time, the loads show an arena that lacks a replica, or the usage of a rebuilt one.
+constexpr Duration kLoadDelay = 3s;
+/// Covers a restart, and bounds the wait in a full cluster that has lost a simulator for good.
+constexpr Duration kRebuildTimeout = 60s;
 
 pb::NodeLoad make_idle_load(const pb::NodeLoad& load) {
   pb::NodeLoad idle_load;
@@ -20,7 +28,53 @@ pb::NodeLoad make_idle_load(const pb::NodeLoad& load) {
   return idle_load;
 }
 
+void limit_budget(Budget& budget, const Budget& earlier) {
+  // Only a present excess takes admissions back, so it is neither hidden nor added.
+  if (budget.get_headroom() < 0 || std::isinf(earlier.limit)) {
+    return;
+  }
+  double headroom = std::max(earlier.get_headroom(), 0.0);
+  if (budget.limit > 0) {
+    headroom = std::min(headroom, budget.get_headroom());
+  }
+  // AdmissionQueue counts an arena as at most half of the limit, which is 0 without simulators.
+  budget = {.reserved = earlier.limit - headroom, .limit = earlier.limit};
+}
+
 }  // namespace
+
+void CapacityTracker::handle_disconnection(NodeId node_id, Instant now) {
+  const pb::NodeEntry* node = cluster_.find_node(node_id);
+  // In a sparse cluster, a link without replicas also closes when it is no longer needed.
+  if (node != nullptr && node->description().role() == pb::NODE_ROLE_SIMULATOR &&
+      (!cluster_.get_map().is_sparse() || reports_.contains(node_id))) {
+    outage_ = {.started_at = outage_ ? outage_->started_at : now, .observed_at = now};
+  }
+}
+
+void CapacityTracker::limit_headroom(Capacity& capacity, Instant now) {
+  const auto lacks_replicas = [](const pb::PartitionEntry& partition) {
+    return partition.load().under_replicated_arena_count() != 0;
+  };
+  if (outage_ && std::ranges::any_of(cluster_.get_map().partitions(), lacks_replicas)) {
+    outage_->observed_at = now;
+  }
+  if (outage_ &&
+      now < std::min(outage_->started_at + kRebuildTimeout, outage_->observed_at + kLoadDelay)) {
+    for (const auto& [time, earlier] : recent_capacities_) {
+      limit_budget(capacity.cores, earlier.cores);
+      limit_budget(capacity.hot_cores, earlier.hot_cores);
+      limit_budget(capacity.memory_mib, earlier.memory_mib);
+    }
+    return;
+  }
+  outage_.reset();
+  std::erase_if(recent_capacities_,
+                [&](const auto& sample) { return now - sample.first > kCapacityHistoryDuration; });
+  if (capacity.cores.limit > 0) {
+    recent_capacities_.emplace_back(now, capacity);
+  }
+}
 
 void CapacityTracker::update_queue(AdmissionQueue& queue, Instant now) {
   std::erase_if(reports_, [&](const auto& entry) {
@@ -52,6 +106,7 @@ void CapacityTracker::update_queue(AdmissionQueue& queue, Instant now) {
   }
   Capacity capacity = compute_capacity(nodes);
   capacity.is_closed = is_closed;
+  limit_headroom(capacity, now);
   queue.set_capacity(capacity, 1.0 / std::max(sequencer_count, 1), random_.draw_fraction(), now);
 }
 

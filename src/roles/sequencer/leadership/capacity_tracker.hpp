@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <optional>
 
 #include "base/random.hpp"
 #include "cluster/cluster_client.hpp"
@@ -18,6 +20,7 @@ class CapacityTracker {
   void record_load(NodeId node_id, const pb::SimulatorLoad& load, Instant now) {
     reports_[node_id] = {load, now};
   }
+  void handle_disconnection(NodeId node_id, Instant now);
   /// Passes the current capacity to `queue`.
   void update_queue(AdmissionQueue& queue, Instant now);
 
@@ -27,9 +30,23 @@ class CapacityTracker {
     Instant received_at;
   };
 
+  struct Outage {
+    Instant started_at;
+    /// When a simulator was last lost, or an arena last lacked a replica.
+    Instant observed_at;
+  };
+
+  /// What a simulator's exit frees is needed again for its replicas. So until they are rebuilt,
+  /// this keeps `capacity` from having more headroom than before that exit.
+  void limit_headroom(Capacity& capacity, Instant now);
+
   const ClusterClient& cluster_;
   Random random_;
   std::map<NodeId, Report> reports_;
+  /// Unchanged during `outage_`.
+  std::deque<std::pair<Instant, Capacity>> recent_capacities_;
+  /// Set while the replicas of lost simulators may be missing.
+  std::optional<Outage> outage_;
 };
 
 }  // namespace tickarena

@@ -89,7 +89,7 @@ bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimu
   return true;
 }
 
-bool Checkpointer::request_recent_checkpoint() {
+bool Checkpointer::request_recent_checkpoint(uint32_t memory_kib) {
   // Only a replay of a disputed tick can show that the majority was wrong.
   if (verifier_.has_diverged_replica() || verifier_.is_tied() ||
       std::ranges::any_of(arena_.fences(), [&](const pb::FencedReplica& fence) {
@@ -104,7 +104,9 @@ bool Checkpointer::request_recent_checkpoint() {
   // A request that has timed out is not renewed before some round has finished.
   if (newest_tick >= requested_tick_ &&
       committed_tick.value > std::max(newest_tick.value + kRecentTickCountMax,
-                                      requested_tick_.value + kRequestTimeoutTickCount)) {
+                                      requested_tick_.value + kRequestTimeoutTickCount) &&
+      context_.node.admissions.try_reserve_checkpoint(memory_kib,
+                                                      context_.node.environment.get_time())) {
     record_coverage("sequencer.checkpoint_requested");
     requested_tick_ = committed_tick;
   }

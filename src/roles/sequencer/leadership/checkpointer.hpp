@@ -28,7 +28,8 @@ class Checkpointer {
   [[nodiscard]] bool start_round_if_due(Tick tick, Duration tick_cost, Tick minimum_tick);
   /// Makes a round due if a new replica would otherwise replay many ticks. Returns true while that
   /// replica should wait for the round, which is for a bounded number of committed ticks.
-  [[nodiscard]] bool request_recent_checkpoint();
+  /// `memory_kib` is that of one replica; no round is due while the simulators lack it.
+  [[nodiscard]] bool request_recent_checkpoint(uint32_t memory_kib);
 
   void add_digest(NodeId node_id, const pb::CheckpointDigest& digest);
   /// Takes the data out of `upload`.

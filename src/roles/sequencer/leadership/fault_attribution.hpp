@@ -38,6 +38,7 @@ class FaultAttribution {
   /// Call it when the arena hibernates or is suspended.
   void clear_exit_counts();
 
+  [[nodiscard]] uint32_t get_body_count() const { return body_count_; }
   /// Returns true if one replica alone is to try the suspect ticks, before others are placed.
   [[nodiscard]] bool needs_trial() const;
   /// Returns the simulator of a failed rebuild whose cause is still unknown.

@@ -319,7 +319,8 @@ bool LiveArena::request_recent_checkpoint() {
   return has_started_ && !is_ready_to_hibernate() &&
          !supervisor_.get_monitor().is_quorum_disconnected() &&
          !is_held(context_.node.environment.get_time()) &&
-         checkpointer_.request_recent_checkpoint();
+         checkpointer_.request_recent_checkpoint(
+             get_expected_memory_kib(supervisor_.get_fault_attribution().get_body_count()));
 }
 
 void LiveArena::on_replicas_changed() {

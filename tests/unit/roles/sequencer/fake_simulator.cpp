@@ -72,6 +72,9 @@ void FakeSimulator::add_load(pb::NodeReport& report) {
   }
   load.set_core_count(1);
   load.set_busy_core_count(load.replica_core_count());
+  if (add_memory_load) {
+    add_memory_load(load);
+  }
   if (direct_load) {
     pb::SimulatorMessage message;
     *message.mutable_load() = *direct_load;

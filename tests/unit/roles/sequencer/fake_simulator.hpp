@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -55,6 +56,8 @@ class FakeSimulator final : public ClusterObserver, private PeerHandler {
   }
   /// Sent to the leaders of the replicas with each report, if set.
   std::optional<pb::SimulatorLoad> direct_load;
+  /// Completes each reported load, if set.
+  std::function<void(pb::NodeLoad&)> add_memory_load;
   /// Reported for these arenas. Others have one body.
   std::map<ArenaId, uint32_t> body_counts;
   /// Reports that no scene loads.

@@ -11,8 +11,6 @@
 #include "roles/controller/controller.hpp"
 #include "roles/sequencer/sequencer.hpp"
 
-#include "simulation/formats/engine_version.hpp"
-
 namespace tickarena {
 namespace {
 
@@ -70,7 +68,8 @@ void SequencerFixture::start_node(NodeId node_id) {
     controllers.push_back({controller_id, get_address(controller_id)});
   }
   auto& network = machine.emplace<PeerNetwork>(environment, node_id, "test");
-  auto& cluster = machine.emplace<ClusterClient>(environment, network, description, controllers);
+  auto& cluster =
+      machine.emplace<ClusterClient>(environment, network, description, controllers, release);
   clusters[node_id] = &cluster;
   if (description.role() == pb::NODE_ROLE_SEQUENCER) {
     LogHost& log_host = machine.adopt(LogHost::open(environment, network, log_options).value());
@@ -134,7 +133,7 @@ pb::ArenaResponse SequencerFixture::create_arena(const std::string& key, const s
   request.mutable_create()->set_name("arena " + key);
   request.mutable_create()->set_owner(owner);
   request.mutable_create()->set_scene(kScene);
-  request.mutable_create()->set_engine_version(physics::kEngineVersion);
+  request.mutable_create()->set_engine_version(release.formats.back().engine_version);
   return call_leader(request);
 }
 

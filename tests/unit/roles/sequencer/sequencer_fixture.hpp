@@ -90,6 +90,8 @@ class SequencerFixture : public testing::Test {
   std::map<NodeId, std::string> bucket_names;
   bool uses_bucket = true;
   SequencerOptions options;
+  /// Of the nodes that start from now on.
+  Release release;
   /// Replaces the field of `options`, so that tests can name arenas and files.
   bool has_arena_id_gaps = false;
   LogOptions log_options{.segment_bytes = 64 << 10};
