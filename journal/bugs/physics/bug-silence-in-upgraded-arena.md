@@ -4,8 +4,7 @@
 
 **Cause.** The leader asked for a session's silences only if the arena had engine 5 at the opening, which precedes the tick that upgrades it.
 
-**Fix.** The cluster's engine version counts too.
+**Fix.** It asks for every student's, also below cluster version 6: only the leader that has asked gets the message, and a relay of 0.4.0 ignores the request.
+Checking the cluster's engine version instead still missed the sessions that were open during the finalization.
 
-**Remaining (W11).** A session that is open during the finalization has had its answer. Its relay cannot read the cluster version on its own thread, asking earlier would use a new message below version 6, and ending all epochs would interrupt every class.
-
-**Cost.** None. **Tests.** `SilenceAfterUpgrade.*`.
+**Cost.** Two unused messages per silence before the finalization. **Tests.** `SilenceAfterUpgrade.*`.

@@ -195,10 +195,8 @@ void ArenaSessions::confirm_connection(SessionConnection& connection,
   opened.set_participant_id(connection.participant_id.value);
   opened.set_tick(get_committed_tick(arena_).value);
   // Only add_round_absences() uses them. A teacher's start_round may be what ends their silence.
-  // The arena changes to the cluster's engine version with its next tick.
-  opened.set_needs_silence_changes(
-      !connection.is_teacher && std::max(arena_.properties().engine_version(),
-                                         context_.node.cluster.get_formats().engine_version) >= 5);
+  // The arena may change to engine version 5 while the session is open.
+  opened.set_needs_silence_changes(!connection.is_teacher);
   const Instant now = context_.node.environment.get_time();
   connection.opened_at = connection.twin != nullptr ? connection.twin->opened_at : now;
   opened.set_tick_deadline_ns(to_nanoseconds(context_.get_next_deadline(now, now)));

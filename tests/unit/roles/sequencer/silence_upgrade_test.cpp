@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "sequencer_fixture.hpp"
 
@@ -36,13 +36,11 @@ TEST_F(SilenceAfterUpgrade, IsReportedForTheStudentWhoWakesTheArena) {
   EXPECT_TRUE(open_session({}).opened.value().needs_silence_changes());
 }
 
-// Known issue W11.
 TEST_F(SilenceAfterUpgrade, IsReportedForAStudentWhoIsConnectedDuringTheFinalization) {
   const FakeGateway::Handle& handle = open_session({});
   finalize_upgrade();
   ASSERT_EQ(inspect_arena().engine_version(), 5);
-  const bool is_reported = handle.closed || handle.opened.value().needs_silence_changes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
+  EXPECT_TRUE(handle.opened.value().needs_silence_changes());
 }
 
 }  // namespace
