@@ -2,7 +2,7 @@
 
 `tests/releases` holds directories that earlier releases wrote. It cannot show whether the manual's steps are complete, whether a return works,
 or whether an old SDK still plays. `tests/independent/upgrade_release.py` does, with builds of db7d8ba (0.1.0), c174df9 (0.2.0) and 8fb02372 (0.3.0).
-It is not in CI, because each build takes minutes.
+It is not in CI, because each build takes minutes. From 0.4.0, `tests/independent/run --variant=upgrade --earlier-binary` rolls instead: one run with 1a665cb1 and 180d8d2d passed.
 
     git archive 8fb02372 --prefix=0.3.0/ | tar -x -C DIRECTORY
     (cd DIRECTORY/0.3.0 && scripts/build && cmake --build build/release --target tickarena_python)

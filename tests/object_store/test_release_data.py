@@ -1,4 +1,4 @@
-"""A cluster on the disks, bucket and keys that release 0.4.0 left."""
+"""A cluster on the disks, bucket and keys that a release left."""
 
 import json
 import tarfile
@@ -10,9 +10,9 @@ from store_server import StoreServer
 
 
 class ReleaseStoreTest(ReleaseDataTest):
-    def extract_release_data(self):
+    def extract_release_data(self, release):
         cluster, directory = self.cluster, self.cluster.directory
-        with tarfile.open(REPOSITORY / "tests/releases/0.4.0/object_store.tar.xz") as archive:
+        with tarfile.open(REPOSITORY / f"tests/releases/{release}/object_store.tar.xz") as archive:
             archive.extractall(directory)
         expected = json.loads((directory / "expected.json").read_text())
         cluster.token_key = (directory / "token.key").read_bytes().split()[0]
@@ -20,7 +20,7 @@ class ReleaseStoreTest(ReleaseDataTest):
         return expected
 
     async def test_sequencers_with_another_bucket_report_no_loss(self):
-        cluster, arena_id = self.cluster, self.extract_release_data()["arena_id"]
+        cluster, arena_id = self.cluster, self.extract_release_data("0.4.0")["arena_id"]
         other_directory = cluster.directory / "other-store"
         other_directory.mkdir()
         add_store(cluster, self.enterContext(StoreServer(other_directory)))
@@ -30,12 +30,18 @@ class ReleaseStoreTest(ReleaseDataTest):
         self.assertIn("another endpoint or bucket", output["error"]["message"])
 
     async def test_evicted_arena_replays_and_wakes_and_keys_keep_their_states(self):
+        await self.check_evicted_arena("0.4.0", engine_versions=(4, 5))
+
+    async def test_evicted_arena_of_release_0_5_0_replays_and_wakes(self):
+        await self.check_evicted_arena("0.5.0", engine_versions=(5,))
+
+    async def check_evicted_arena(self, release, engine_versions):
         cluster, directory = self.cluster, self.cluster.directory
-        expected = self.extract_release_data()
+        expected = self.extract_release_data(release)
         add_store(cluster, self.enterContext(StoreServer(directory)))
         await start_cluster(cluster)
         run, arena_id = cluster.run_admin_command, expected["arena_id"]
-        for expected_version in 4, 5:
+        for expected_version in engine_versions:
             replay = await check_command(run, "replay", f"{arena_id}:1")
             self.assertEqual(replay, expected["replay"])
             self.assertEqual(await list_key_states(cluster), expected["keys"])
