@@ -10,3 +10,15 @@ The next prompt command lowered the threshold to 45 again.
 **Cost.** At an obstacle, a sudden long delay no longer brings `blocked` sooner.
 
 **Test.** `RoverMotionFaults.DelayOfADriveIsNoStallWhileTheRoverMovesTheOtherWay`. Pauses alone did not show it there.
+
+## After several late commands in a row
+
+**Found by** an independent fault test, which froze the client three times in quick succession: 11 of 1,006 moves ended as `blocked` on their line, up to 6.8 m from their targets.
+
+**Cause.** The first late drive raises the expected period, so the second one counted for 60 steps again, and the next prompt command lowered the threshold to 45.
+
+**Fix.** The threshold is four times the longest period since the stall began. None of 761 moves ended so in the same test, and all 225 moves into a wall ended as `blocked`.
+
+**Cost.** A late command at an obstacle delays `blocked`: by up to 1.3 s for one, and by up to four times their delay for several.
+
+**Tests.** `RoverMotionFaults.ArrivesAfterConsecutiveDelayedCommands` and `WallBlocksAfterConsecutiveDelayedCommands`.

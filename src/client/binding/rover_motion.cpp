@@ -254,6 +254,7 @@ void RoverMotion::detect_obstacle(const Drive& drive) {
     // The steps of an unexpected delay did not run under this drive.
     const uint64_t expected_step_count = std::min(step_count, 2 * drive.period_ticks);
     stalled_step_count_ = is_stalled ? stalled_step_count_ + expected_step_count : 0;
+    stalled_period_ticks_ = is_stalled ? std::max(stalled_period_ticks_, period_ticks) : 0;
     drive.speeds == Speeds{} ? check_brake() : estimate_friction(drive);
   }
   check_friction_progress(step_count);
@@ -262,8 +263,8 @@ void RoverMotion::detect_obstacle(const Drive& drive) {
       kTimeoutBaseS + kTimeoutPeriodCount * static_cast<double>(period_ticks) * kStepS +
       3 * (std::abs(request_.amount) + coasted_amount_) / std::min(request_.speed, speed_limit);
   // A single reading may show a rover that is still reversing.
-  is_blocked_ = is_blocked_ ||
-                stalled_step_count_ > std::max(kStalledStepCountMax, 4 * period_ticks) ||
+  const uint64_t stalled_step_count_max = std::max(kStalledStepCountMax, 4 * stalled_period_ticks_);
+  is_blocked_ = is_blocked_ || stalled_step_count_ > stalled_step_count_max ||
                 static_cast<double>(driven_step_count_) * kStepS > timeout_s;
 }
 

@@ -133,6 +133,8 @@ class RoverMotion {
   /// The steps under a command of this motion, and the consecutive ones of them without progress.
   uint64_t driven_step_count_ = 0;
   uint64_t stalled_step_count_ = 0;
+  /// The longest period among the readings that stalled_step_count_ counts.
+  uint64_t stalled_period_ticks_ = 0;
   /// The longest way to the target after an outage, in which the rover may have coasted.
   double coasted_amount_ = 0;
   bool is_blocked_ = false;

@@ -98,7 +98,8 @@ class MotionTest {
         }
         if (const auto command = motion.update_motion(&reading_)) {
           const int jitter_ticks = static_cast<int>(random() % (network.jitter_ticks + 1));
-          int due_count = tick_count + network.delay_ticks + jitter_ticks - 1;
+          int due_count = tick_count + network.delay_ticks + jitter_ticks - 1 +
+                          get_extra_delay_ticks(command_count);
           if (due_count >= network.outage_start && due_count < outage_end) {
             due_count = outage_end;
           }
@@ -132,6 +133,7 @@ class MotionTest {
   std::function<std::vector<world::Command>(int tick_index)> get_disturbance = [](int) {
     return std::vector<world::Command>{};
   };
+  std::function<int(int command_index)> get_extra_delay_ticks = [](int) { return 0; };
   bool starts_at_rest = true;
   /// Of the last motion.
   int tick_count = 0;
@@ -441,6 +443,41 @@ TEST(RoverMotionFaults, DelayOfADriveIsNoStallWhileTheRoverMovesTheOtherWay) {
       };
       EXPECT_EQ(test.run_motion(make_drive(4), {2, 0, outage_start, kOutageTicks}), "ok");
     }
+  }
+}
+
+/// Expects `status` of `request` after each series of two or three delayed commands.
+void expect_status_after_consecutive_delays(const MotionRequest& request, std::string_view fields,
+                                            std::string_view status) {
+  for (int first_index = 1; first_index < 30; first_index += 2) {
+    for (const int delayed_count : {2, 3}) {
+      for (const int delay_ticks : {25, 45, 70, 110}) {
+        SCOPED_TRACE(fmt::format("amount={} first_index={} delayed_count={} delay_ticks={}",
+                                 request.amount, first_index, delayed_count, delay_ticks));
+        MotionTest test(2, fields);
+        test.get_extra_delay_ticks = [&](int index) {
+          return index >= first_index && index < first_index + delayed_count ? delay_ticks : 0;
+        };
+        EXPECT_EQ(test.run_motion(request, {.delay_ticks = 2}), status);
+        // The timeout exceeds 600 ticks.
+        EXPECT_LT(test.tick_count - delayed_count * delay_ticks, 600);
+      }
+    }
+  }
+}
+
+TEST(RoverMotionFaults, ArrivesAfterConsecutiveDelayedCommands) {
+  for (const MotionRequest& request :
+       {make_drive(1), make_drive(-3), make_drive(4, 5), make_turn(90), make_turn(-200, 360)}) {
+    expect_status_after_consecutive_delays(request, R"("bodies": [])", "ok");
+  }
+}
+
+TEST(RoverMotionFaults, WallBlocksAfterConsecutiveDelayedCommands) {
+  for (const MotionRequest& request : {make_drive(2), make_drive(40, 5)}) {
+    expect_status_after_consecutive_delays(
+        request, R"("bodies": [{"type": "static", "size": [1, 8], "position": [2, 0]}])",
+        "blocked");
   }
 }
 
