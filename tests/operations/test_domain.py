@@ -179,6 +179,15 @@ class DomainTest(DeploymentTest):
         self.assertIn("is also the name of a host", result.stderr)
         self.assertFalse((self.output_directory / "hosts" / DOMAIN).exists())
 
+    def test_second_client_host_is_refused_if_the_first_has_the_name_of_the_domain(self):
+        command = [EXECUTABLE, "init", "--output-directory", self.output_directory]
+        options = "--domain", DOMAIN, "--gateways", DOMAIN, "--routers", DOMAIN
+        subprocess.check_output([*command, "--metrics-trusted-network", *self.hosts, *options])
+        result = subprocess.run(
+            [*command, "--add", "--gateways", self.hosts[1]], capture_output=True, text=True
+        )
+        self.assertIn("is also the name of a host", result.stderr)
+
     def test_invalid_domain_is_refused(self):
         for domain in ["10.0.0.1", "https://arena.test", "*.arena.test", "arena.test:0x"]:
             command = [EXECUTABLE, "init", "--output-directory", self.output_directory]

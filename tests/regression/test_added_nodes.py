@@ -15,9 +15,11 @@ class AddedNodeTest(DeploymentTest):
         self.generate_cluster()
         self.new_host = f"{self.subnet}.4"
 
-    def get_addition_error(self):
+    def get_addition_error(self, *options):
         command = [EXECUTABLE, "init", "--add", "--output-directory", self.output_directory]
-        return subprocess.run([*command, self.new_host], capture_output=True, text=True).stderr
+        return subprocess.run(
+            [*command, *options, self.new_host], capture_output=True, text=True
+        ).stderr
 
     def test_wildcard_listeners_are_copied(self):
         for node_id, host in zip(GATEWAYS, self.hosts):
@@ -45,13 +47,26 @@ class AddedNodeTest(DeploymentTest):
         self.assertEqual([controller["id"] for controller in controllers], [1, 2, 4])
         subprocess.check_output([EXECUTABLE, "node", "--check", "--config", self.config_files[304]])
 
-    def test_lists_omit_a_removed_node_but_not_one_that_has_yet_to_start(self):
+    def start_cluster_and_remove_added_gateway(self):
         self.add_nodes("--gateways", self.new_host)
         self.start_cluster()
         self.run_command("drain", 304).check_returncode()
         self.signal_nodes([304], signal.SIGTERM)
         self.processes[304].wait()
         wait_until("the removal", lambda: self.run_command("remove", 304).returncode == 0)
+
+    def test_outdated_ca_of_a_removed_host_is_ignored_until_the_host_is_added_again(self):
+        self.start_cluster_and_remove_added_gateway()
+        other_directory = self.directory / "other"
+        command = [EXECUTABLE, "init", "--metrics-trusted-network", "--output-directory"]
+        subprocess.check_output([*command, other_directory, *self.hosts])
+        shutil.copy(other_directory / "ca.crt", self.output_directory / "hosts" / self.new_host)
+        self.add_nodes("--gateways", f"{self.subnet}.5")
+        error = self.get_addition_error("--simulators")
+        self.assertIn(f"{self.new_host}/ca.crt lacks the certificate", error)
+
+    def test_lists_omit_a_removed_node_but_not_one_that_has_yet_to_start(self):
+        self.start_cluster_and_remove_added_gateway()
         self.add_nodes("--gateways", f"{self.subnet}.5")
         self.add_nodes("--gateways", f"{self.subnet}.6")
         targets = (self.output_directory / "prometheus-targets.json").read_text()

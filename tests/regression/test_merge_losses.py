@@ -1,6 +1,7 @@
 """`restore --merge` after a rollback that has lost one change of each arena."""
 
 import asyncio
+import unittest
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
@@ -133,6 +134,34 @@ class MergeAfterRestoreTest(ClassroomBackupTest):
             await self.move_to_new_cluster(directory_name)
             summary = await self.check_command("restore", self.backup_directory, "--merge")
             self.assertEqual(summary["skipped_arena_count"], 1)
+
+    @unittest.expectedFailure
+    async def test_older_backup_is_skipped_after_an_incremental_backup_was_restored(self) -> None:
+        """Known issue U31: the record of an unchanged arena keeps the lineage of its first copy."""
+        classroom = await self.create_classroom()
+        await self.wait_for_hibernation()
+        weekly_directory = self.cluster.directory / "weekly"
+
+        async def is_arena_created_in_same_partition() -> bool:
+            (arena_id,) = await self.create_arenas(1)
+            return bool(arena_id % 10_000 == classroom.arena_id % 10_000)
+
+        async def is_record_kept_after_weekly_backup() -> bool:
+            await self.check_command("backup", self.backup_directory)
+            record_path = self.find_entry(classroom.arena_id) / "record"
+            record = record_path.read_bytes()
+            # A creation in the classroom's partition advances the log position.
+            await wait_until(is_arena_created_in_same_partition)
+            await self.check_command("backup", weekly_directory)
+            await self.check_command("backup", self.backup_directory)
+            return bool(record_path.read_bytes() == record)
+
+        await wait_until(is_record_kept_after_weekly_backup, HIBERNATION_TIMEOUT_S)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        await self.save_versions(classroom, range(1, 34), "later")
+        await self.move_to_new_cluster("newest")
+        await self.check_command("restore", weekly_directory, "--merge")
 
     async def test_version_that_was_lost_before_the_restored_backup_is_reported(self) -> None:
         classroom = await self.create_classroom()

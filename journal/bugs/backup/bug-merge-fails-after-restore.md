@@ -18,6 +18,10 @@ copies. If one of them has the older backup's history id and includes its positi
 
 **Open (U31).** A restored backup without a lineage, and a position beyond those bounds. Nothing else records that history.
 
+An independent test found a third case: an incremental backup skips an unchanged arena, so its record keeps the lineage of the first copy, which may be none or end before the merged backup's position.
+`backup --verify` or a new directory avoids it. Reading the record again after each change of its partition would make most backups read every record; that was not attempted.
+`MergeAfterRestoreTest` has the expected failure.
+
 **Cost.** About 15 bytes per leadership in the backup and in the restored record: at most 2 KB per copy. No rule for applying entries changes.
 
 **Tests.** `MergeAfterRestoreTest` in `test_merge_losses.py`, and `CopyLineages`, which has the expected failure.

@@ -225,7 +225,7 @@ Result<std::vector<PlannedNode>> plan_added_nodes(const InitOptions& options,
   const auto shares_domain = [](const PlannedNode& node) {
     return !node.config.client.shared_address.empty();
   };
-  // Only a new host is refused, because earlier releases accepted such a host.
+  // Existing nodes that already fail the check are exempt, because earlier releases accepted them.
   if (const auto model = std::ranges::find_if(*nodes, shares_domain); model != nodes->end()) {
     const std::string domain = get_domain(model->config);
     if (check_domain_is_no_host(domain, {nodes->begin(), nodes->begin() + existing_count})) {
@@ -287,12 +287,7 @@ Result<void> renew_invalid_certificates(const fs::path& root,
     const std::string prefix = get_config_path(root, node).replace_extension();
     const fs::path ca_file = root / "hosts" / node.host / "ca.crt";
     const Result<std::string> trusted = read_text_file(ca_file, kPemBytesMax);
-    if (trusted && trusted->find(authority->certificate_pem) == std::string::npos) {
-      return make_error(ErrorCode::kConflict,
-                        "{} lacks the certificate of {}; put the current ca.crt and ca.key there",
-                        ca_file.string(), root.string());
-    }
-    if (trusted &&
+    if (trusted && trusted->find(authority->certificate_pem) != std::string::npos &&
         !Runtime::create({.tls = {.mutual = {ca_file, prefix + ".crt", prefix + ".key",
                                              get_certificate_name(node.config.node_id)}}})) {
       const auto certificate = issue_node_certificate(*authority, node.config.node_id);
@@ -302,6 +297,32 @@ Result<void> renew_invalid_certificates(const fs::path& root,
   }
   for (const auto& [path, content] : files) {
     TICKARENA_RETURN_IF_ERROR(write_private_file(path, content));
+  }
+  return {};
+}
+
+bool is_node_removed(const PlannedNode& node, const pb::ClusterSecrets& secrets) {
+  // A node that is only unregistered may not have been installed yet.
+  return std::ranges::count(secrets.decommissioned_node_ids(), node.config.node_id.value) > 0 &&
+         std::ranges::count(secrets.registered_node_ids(), node.config.node_id.value) == 0;
+}
+
+/// Fails if the ca.crt of a host lacks the CA of `root`, unless all its nodes were removed.
+Result<void> check_hosts_trust_authority(const fs::path& root,
+                                         const std::vector<PlannedNode>& nodes,
+                                         const pb::ClusterSecrets& secrets) {
+  const Result<CertificateAndKey> authority = load_authority(root);
+  TICKARENA_RETURN_IF_ERROR(authority);
+  for (const PlannedNode& node : nodes) {
+    const fs::path ca_file = root / "hosts" / node.host / "ca.crt";
+    const Result<std::string> trusted = read_text_file(ca_file, kPemBytesMax);
+    if (trusted && trusted->find(authority->certificate_pem) == std::string::npos &&
+        !is_node_removed(node, secrets)) {
+      return make_error(ErrorCode::kConflict,
+                        "{} lacks the certificate of {}; put the current ca.crt and ca.key there, "
+                        "or delete the host's directory if its nodes were removed",
+                        ca_file.string(), root.string());
+    }
   }
   return {};
 }
@@ -446,11 +467,7 @@ Result<void> write_new_files(const FileSet& files) {
 /// Replaces the files that list all nodes, other than the removed ones.
 Result<void> write_node_lists(const fs::path& root, std::vector<PlannedNode> nodes,
                               const pb::ClusterSecrets& secrets) {
-  // A node that is only unregistered may not have been installed yet.
-  std::erase_if(nodes, [&](const PlannedNode& node) {
-    return std::ranges::count(secrets.decommissioned_node_ids(), node.config.node_id.value) > 0 &&
-           std::ranges::count(secrets.registered_node_ids(), node.config.node_id.value) == 0;
-  });
+  std::erase_if(nodes, [&](const PlannedNode& node) { return is_node_removed(node, secrets); });
   TICKARENA_RETURN_IF_ERROR(
       write_private_file(root / "prometheus-targets.json", format_prometheus_targets(nodes)));
   if (const std::string records = format_dns_records(nodes); !records.empty()) {
@@ -504,6 +521,7 @@ Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
     std::ranges::copy(secrets->decommissioned_node_ids(), std::back_inserter(used_ids));
     nodes = plan_added_nodes(options, used_ids);
     TICKARENA_RETURN_IF_ERROR(nodes);
+    TICKARENA_RETURN_IF_ERROR(check_hosts_trust_authority(root, *nodes, *secrets));
   }
   for (PlannedNode& node : *nodes) {
     node.config.cluster.id = secrets->cluster_id();

@@ -148,7 +148,8 @@ bool Offloader::is_eviction_due(const pb::ArchivedArena& arena) const {
 void Offloader::start_uploads() {
   if (const ClusterClient& cluster = context_.node.cluster;
       queued_arena_ids_.empty() ||
-      has_other_bucket(cluster.get_description(), find_common_bucket(cluster.get_map()))) {
+      is_bucket_refused(cluster.get_description().object_store_bucket(),
+                        group_by_bucket(cluster.get_map()))) {
     return;
   }
   while (!queued_arena_ids_.empty() && uploads_.size() < kUploadJobCountMax && register_origin()) {

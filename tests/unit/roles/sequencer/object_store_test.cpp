@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "cluster/store_buckets.hpp"
 #include "member_fixture.hpp"
 #include "proto/partition.pb.h"
 
@@ -117,6 +118,48 @@ TEST_F(ObjectStorage, LeaderWithAnotherBucketThanMostSequencersUploadsNothing) {
   restart_sequencers();
   wait_for_eviction();
   EXPECT_EQ(export_commands(), commands);
+}
+
+class DifferentBuckets : public ObjectStorage {
+ protected:
+  /// Returns the number of objects that a leader with the bucket "archive" uploads. node_c names no
+  /// bucket, like a sequencer of release 0.4.0.
+  size_t count_uploads(const std::string& bucket_of_node_b) {
+    for (const NodeId node_id : kSequencerIds) {
+      bucket_names[node_id] = "archive";
+    }
+    start_members();
+    bucket_names[node_b] = bucket_of_node_b;
+    bucket_names[node_c] = "";
+    for (const NodeId node_id : {node_b, node_c}) {
+      restart_node(node_id);
+      simulation.run_for(3s);
+    }
+    const size_t object_count = bucket->objects.size();
+    get_gateway().set_watched(node_a, arena_id, false);
+    commands = run_lesson();
+    simulation.run_for(40s);
+    EXPECT_EQ(clusters.at(node_a)->find_leader(get_partition_id(arena_id)), node_a);
+    return bucket->objects.size() - object_count;
+  }
+};
+
+TEST_F(DifferentBuckets, TieStopsTheUploadsOfBothSequencers) {
+  EXPECT_EQ(count_uploads("history"), 0);
+  EXPECT_THAT(describe_other_buckets(clusters.at(node_a)->get_map()),
+              testing::AllOf(HasSubstr(fmt::format("node_ids=[{}, {}] upload nothing", node_a.value,
+                                                   node_b.value)),
+                             HasSubstr("archive"), HasSubstr("history")));
+  bucket_names[node_a] = "history";
+  restart_sequencers();
+  wait_for_eviction();
+  EXPECT_EQ(export_commands(), commands);
+}
+
+/// Known issue U25: the first upgraded sequencer has no bucket to compare its own with.
+TEST_F(DifferentBuckets, FirstUpgradedSequencerUploadsNothingToAnotherBucket) {
+  const size_t upload_count = count_uploads("");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(upload_count, 0), "upload_count");
 }
 
 TEST_F(ObjectStorage, RunningArenaKeepsALevelNumberOfFiles) {
