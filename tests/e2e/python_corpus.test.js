@@ -108,6 +108,9 @@ for (const [expression, expected] of [
   ["True & True", "True"],
   ["range(3) == range(3)", "True"],
   ["dict([([1], 2)])", "no result"],
+  ["{3, 1, 2}", "{1, 2, 3}"],
+  ["isinstance(True, int)", "True"],
+  ['"²".isdigit()', "True"],
 ]) {
   test(`${expression} gives ${expected} or an error`, { todo: libraryTodo }, async () => {
     const { lines, lineNumber } = await runInPageRuntime(`print(${expression})`);

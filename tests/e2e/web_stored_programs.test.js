@@ -347,3 +347,49 @@ test("a stored program with more blocks than an edit may add opens after a confi
   await waitForText(page, "Large: version 2 saved");
   assert.match((await readVersions(links)).at(-1).at(-1), /"NUM":42.*"v209"/);
 });
+
+for (const isSecondVersion of [false, true]) {
+  test(`large blocks that were declined neither run nor are replaced, isSecondVersion=${isSecondVersion}`, async (t) => {
+    const links = await fixture.cluster.createArena({ kind: "empty" });
+    const makeSource = (text, length) => {
+      const inputs = { TEXT: { shadow: { type: "text", fields: { TEXT: text } } } };
+      const variables = Array.from({ length }, (_, id) => ({ name: `v${id}`, id: `${id}` }));
+      return JSON.stringify({ blocks: { blocks: [{ type: "text_print", inputs }] }, variables });
+    };
+    const sources = [
+      ...(isSecondVersion ? [makeSource("small", 0)] : []),
+      makeSource("large", 210),
+    ];
+    const page = await (await createProfile(t, fixture.browser))(`${links.student}&name=Ada`);
+    await waitForStatus(page, "Live");
+    let isAccepted = false;
+    page.context().removeAllListeners("dialog");
+    page.on("dialog", (dialog) => (isAccepted ? dialog.accept() : dialog.dismiss()));
+    const token = await page.evaluate(() => arena.identityToken);
+    const api = new Api({ baseUrl: fixture.cluster.url, token });
+    await api.createProgram(links.id, { name: "Mine", language: "blocks", source: sources[0] });
+    await clickButton(page, "Code");
+    if (isSecondVersion) {
+      await waitForText(page, "Mine: version 1 saved");
+      await api.saveProgram(links.id, 1, { source: sources[1], baseVersion: 1 });
+      await page.evaluate(() => dispatchEvent(new Event("focus")));
+    }
+    await waitForText(page, "Mine: not opened");
+    await clickButton(page, "Run");
+    await waitForText(page, "Your program is not open.");
+    assert.equal(await page.getByLabel("Output").textContent(), "");
+    // This asks whether to replace the program, which is declined too.
+    await page.getByLabel("Examples").selectOption("Drive a square");
+
+    isAccepted = true;
+    await clickButton(page, "Programs…");
+    await clickButton(page, "View");
+    await clickButton(page, "Edit");
+    await page.locator("#programs-dialog").waitFor({ state: "detached" });
+    await waitForText(page, `Mine: version ${sources.length} saved`);
+    await clickButton(page, "Run");
+    await waitForText(page, "Finished.");
+    assert.match(await page.getByLabel("Output").innerText(), /^large/);
+    assert.deepEqual(await readVersions(links), [sources]);
+  });
+}

@@ -7,4 +7,7 @@ So 0.4.0 could store and open programs that were then called damaged.
 
 **Cost.** A user who agrees can stop their page for a minute, and is asked again after a reload.
 
-**Test.** "a stored program with more blocks than an edit may add" in `web_stored_programs.test.js`.
+**Regression.** An independent browser test found that after Cancel the editor showed the starter or the previous version as "saved". Run then stored the starter, or ran the previous version and reported the newest.
+Until the draft opens or is edited, the status now says "not opened", Run is refused, and the editor's text is not stored. An edit of the shown blocks still becomes the next version.
+
+**Tests.** "a stored program with more blocks than an edit may add" and "large blocks that were declined" in `web_stored_programs.test.js`.

@@ -14,4 +14,7 @@ dictionaries did not change. Replacing `format()` in every program lowered the d
 
 **Not fixed.** `range` and `bool` have their operators in C, where no table of methods reaches them. Hashing each key in the interpreter would refuse a range, which is a valid key.
 
-**Tests.** The last nine programs of `python_corpus.txt`.
+**Regression.** An independent browser test found that `"{0} {:d}"` mixed numbered and automatic fields, and that `"{0[1]:.1f}"` raised `KeyError`. They raise `ValueError` and `NotImplementedError` again.
+CPython formats the second.
+
+**Tests.** The programs of `python_corpus.txt` from "round() and formats round a float's exact value" on.

@@ -107,10 +107,10 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
   let currentSource = source;
   let serializedBlocks: string;
   let costMax = LOAD_COST_MAX;
-  const loadBlocks = (recordUndo: boolean) => {
+  const loadBlocks = (newSource: string, recordUndo: boolean) => {
     let message = "This program's blocks are damaged.";
     try {
-      const cost = computeLoadCost(currentSource);
+      const cost = computeLoadCost(newSource);
       if (cost > costMax && cost <= CONFIRMED_LOAD_COST_MAX) {
         if (
           confirm("This program has so many blocks that the page may stop for a minute. Open it?")
@@ -123,6 +123,7 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
       if (cost > costMax) {
         throw new RangeError(`cost=${cost} of loading the blocks exceeds ${costMax}`);
       }
+      currentSource = newSource;
       const blocks = JSON.parse(currentSource || "{}") as object;
       Blockly.serialization.workspaces.load(blocks, workspace, { recordUndo });
     } catch (cause) {
@@ -154,7 +155,7 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
     workspace.dispose();
   };
   try {
-    loadBlocks(false);
+    loadBlocks(source, false);
   } catch (error) {
     destroy();
     throw error;
@@ -169,9 +170,8 @@ export function createBlockEditor({ parent, source, onChange }: EditorOptions): 
     getSource,
     setSource(newSource) {
       workspace.cancelCurrentGesture();
-      currentSource = newSource;
       // Earlier entries of the undo stack name the replaced blocks, so this must be one too.
-      loadBlocks(true);
+      loadBlocks(newSource, true);
       onChange?.(currentSource);
     },
     prepareRun() {

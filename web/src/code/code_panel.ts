@@ -142,7 +142,9 @@ class CodePanel {
 
   private replaceSource(source: string): void {
     const { editor, language } = this.draftEditor;
-    const isExample = this.listExamples(language).some(([, text]) => text === editor.getSource());
+    const isExample =
+      this.listExamples(language).some(([, text]) => text === editor.getSource()) &&
+      !this.draftEditor.hasLoadFailed;
     if (isExample || confirm("Replace your program?")) {
       if (!isExample) {
         // The replaced text remains as an earlier version.
@@ -154,6 +156,12 @@ class CodePanel {
 
   private runProgram(): void {
     const { editor, language } = this.draftEditor;
+    // This reports a pending edit, which replaces a draft that did not open.
+    editor.getSource();
+    if (this.draftEditor.hasLoadFailed) {
+      showToast("Your program is not open. Open it from “Programs…”, or choose an example.");
+      return;
+    }
     const { practiceClock, inputReporter } = this.options;
     const practice = practiceClock?.simulation;
     const previousCompletion = (this.run?.stop() ?? Promise.resolve()).then(

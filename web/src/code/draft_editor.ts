@@ -23,6 +23,8 @@ export class DraftEditor {
   readonly status = createElement("small", { id: "save-status", dir: "auto" });
   language: ProgramLanguage = "javascript";
   editor!: Editor;
+  /** Whether the editor shows other text than the draft, which is damaged or was declined. */
+  hasLoadFailed = false;
   /** The draft as this tab last read or wrote it. */
   private knownSource?: string;
   private hasWarned = false;
@@ -67,27 +69,32 @@ export class DraftEditor {
     const parent = getElement("editor");
     const open = (source: string) => {
       parent.replaceChildren();
-      const onChange = (text: string) => this.writeDraft(text);
+      const onChange = (text: string) => {
+        this.hasLoadFailed = false;
+        this.writeDraft(text);
+      };
       this.editor = createEditor({ parent, source, onChange, onRun: this.onRun });
     };
     // Blocks report an edit only with the next frame, or when asked for their source.
     (this.editor as Editor | undefined)?.getSource();
     (this.editor as Editor | undefined)?.destroy();
     this.language = language;
+    this.hasLoadFailed = false;
     this.knownSource = this.drafts.readSource(language);
     try {
       open(this.knownSource ?? defaultSource);
     } catch (error) {
-      // The damaged text stays the draft until the first edit.
+      // The text that did not open stays the draft until the first edit.
       showToast(describeError(error));
       open(defaultSource);
+      this.hasLoadFailed = true;
     }
     this.showStatus();
   }
 
   /** Saves the present text. Returns a function that gets its version, also after further edits. */
   saveVersion(): () => Promise<DraftOrigin> {
-    this.writeDraft(this.editor.getSource());
+    this.writeEditorSource();
     const getVersion = this.sync.prepareSave(this.language);
     this.showStatus();
     void this.syncDrafts();
@@ -95,7 +102,7 @@ export class DraftEditor {
   }
 
   async saveAs(name: string): Promise<void> {
-    this.writeDraft(this.editor.getSource());
+    this.writeEditorSource();
     await this.sync.saveDraftAs(this.language, name);
     await this.syncDrafts();
   }
@@ -137,10 +144,18 @@ export class DraftEditor {
       try {
         this.editor.setSource(source);
       } catch (error) {
+        this.hasLoadFailed = true;
         showToast(describeError(error));
       }
     }
     this.showStatus();
+  }
+
+  private writeEditorSource(): void {
+    const source = this.editor.getSource();
+    if (!this.hasLoadFailed) {
+      this.writeDraft(source);
+    }
   }
 
   private writeDraft(text: string): void {
@@ -167,11 +182,12 @@ export class DraftEditor {
       deleted: "deleted, and only in this browser",
       unsaved: "only in this browser",
     }[kind];
+    const description = this.hasLoadFailed ? "not opened, and an edit here replaces it" : state;
     const cause = error ? `. ${describeError(error)}` : "";
     this.status.textContent =
       this.drafts.readSource(this.language) === undefined
         ? ""
-        : `${origin?.name ?? LANGUAGE_LABELS[this.language]}: ${state}${cause}`;
+        : `${origin?.name ?? LANGUAGE_LABELS[this.language]}: ${description}${cause}`;
   }
 }
 

@@ -97,15 +97,19 @@ def _format_value(value: object, spec: str) -> str:
 
 
 def _format_fields(template: str, values: tuple, keywords: dict, indices: list) -> str:
-    """`indices` holds the index of the next value for a field without a name."""
+    """`indices` holds the index of the next automatic field's value, or -1 after a numbered one."""
     fields, suffix = _call_page("parseTemplate", template)
     parts = []
     for prefix, name, conversion, spec in fields:
-        if name:
-            value = values[int(name)] if name.isdigit() else keywords[name]
+        if "." in name or "[" in name:
+            raise NotImplementedError("field '" + name + "' has an attribute or an index")
+        if name and not name.isdigit():
+            value = keywords[name]
+        elif indices[0] > 0 if name else indices[0] < 0:
+            raise ValueError("cannot switch between automatic and manual field numbering")
         else:
-            value = values[indices[0]]
-            indices[0] += 1
+            value = values[int(name) if name else indices[0]]
+            indices[0] = -1 if name else indices[0] + 1
         if conversion or not spec:
             value = repr(value) if conversion == "!r" else str(value)
         if "{" in spec:
