@@ -18,6 +18,7 @@ The next prompt command lowered the threshold to 45 again.
 **Cause.** The first late drive raises the expected period, so the second one counted for 60 steps again, and the next prompt command lowered the threshold to 45.
 
 **Fix.** The threshold is four times the longest period since the stall began. None of 761 moves ended so in the same test, and all 225 moves into a wall ended as `blocked`.
+One of the 761 ended beside its line, with the trace of a collision: a scene without `bodies` has outer walls 9.8 m from its center, whatever its `bounds`. With `"bodies": []`, all 839 moves arrived.
 
 **Cost.** A late command at an obstacle delays `blocked`: by up to 1.3 s for one, and by up to four times their delay for several.
 
