@@ -27,4 +27,5 @@ Replicas, suspension and admission.
 - [Three restarts kept a sequencer from leading for ten minutes](bug-restarts-mark-node-noisy.md)
 - [The restart of one simulator doubled the memory of the others](bug-restart-doubles-memory.md)
 - [A restart of simulators admitted waiting arenas](bug-restart-admits-waiting-arenas.md)
+- [An outage of simulators spent the earlier headroom repeatedly](bug-outage-spends-headroom-repeatedly.md)
 - [A replica on a slow host lagged without a bound](bug-unbounded-replica-lag.md)

@@ -4,7 +4,7 @@
 
 **Causes.** An awake arena reserves nothing for a missing replica, so what a dead process had used counted as headroom. And without any simulator the limit was 0, of which an arena needs at most half.
 
-**Fix.** After a simulator's link closes, a sequencer uses no more headroom than it saw in the second before. That ends 3 s after the map shows no arena that lacks a replica, and after at most 60 s.
+**Fix.** After a simulator's link closes, a sequencer uses no more headroom than it saw in the second before. That ends 3 s after the map shows no arena that lacks a replica, and after at most 60 s. [A second fix](bug-outage-spends-headroom-repeatedly.md) completes this one.
 
 **Failed first.** Ending the limit as soon as the replicas were back, and applying it to memory only while the limits were known. A restart of all simulators still led to 132% and 147%.
 

@@ -97,6 +97,24 @@ bool AdmissionQueue::try_reserve_checkpoint(uint32_t memory_kib, Instant now) {
   return true;
 }
 
+AdmissionQueue::UnreportedLoad AdmissionQueue::compute_load_since(Instant measured_at) const {
+  UnreportedLoad load;
+  for (auto ticket = admitted_tickets_.rbegin();
+       ticket != admitted_tickets_.rend() && ticket->admitted_at_ + kLoadReportDelay > measured_at;
+       ++ticket) {
+    add_ticket_load(load, *ticket);
+  }
+  return load;
+}
+
+void AdmissionQueue::add_ticket_load(UnreportedLoad& load, const AdmissionTicket& ticket) {
+  const double core_count = get_arena_core_count(ticket.tick_cost_);
+  load.core_count += core_count;
+  load.hot_core_count += ticket.tick_cost_ >= kHotTickCost ? core_count : 0;
+  load.memory_mib += limits::kReplicaCount * (ticket.memory_kib_ / 1024.0);
+  load.replica_count += limits::kReplicaCount;
+}
+
 void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now) {
   UnreportedLoad unreported;
   for (const UnreportedLoad& load : unreported_loads_) {
@@ -105,12 +123,11 @@ void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now
     unreported.memory_mib += load.memory_mib;
     unreported.replica_count += load.replica_count;
   }
-  const double core_count = get_arena_core_count(ticket.tick_cost_);
-  const double hot_core_count = ticket.tick_cost_ >= kHotTickCost ? core_count : 0;
-  const double memory_mib = limits::kReplicaCount * (ticket.memory_kib_ / 1024.0);
-  if (hot_core_count > 0) {
-    is_hot_blocked_ |=
-        !fits_budget(capacity_.hot_cores, share_, unreported.hot_core_count, hot_core_count, draw);
+  UnreportedLoad needed;
+  add_ticket_load(needed, ticket);
+  if (needed.hot_core_count > 0) {
+    is_hot_blocked_ |= !fits_budget(capacity_.hot_cores, share_, unreported.hot_core_count,
+                                    needed.hot_core_count, draw);
     if (is_hot_blocked_) {
       return;
     }
@@ -120,23 +137,21 @@ void AdmissionQueue::try_admit(AdmissionTicket& ticket, double draw, Instant now
       (now < shed_at_ + kPacingDuration &&
        unreported.replica_count >
            kPacedGrowth * share_ * static_cast<double>(capacity_.replica_count)) ||
-      !fits_budget(capacity_.cores, share_, unreported.core_count, core_count, draw) ||
-      !fits_budget(capacity_.memory_mib, share_, unreported.memory_mib, memory_mib, draw);
+      !fits_budget(capacity_.cores, share_, unreported.core_count, needed.core_count, draw) ||
+      !fits_budget(capacity_.memory_mib, share_, unreported.memory_mib, needed.memory_mib, draw);
   if (is_blocked_) {
     return;
   }
   ticket.unlink();
   ticket.waiting_since_ = kNever;
   ticket.admitted_at_ = now;
+  admitted_tickets_.push_back(ticket);
   if (capacity_.has_established_arenas) {
     revocable_tickets_.push_back(ticket);
   }
   UnreportedLoad& load = unreported_loads_.back();
   load.expires_at = now + kLoadReportDelay;
-  load.core_count += core_count;
-  load.hot_core_count += hot_core_count;
-  load.memory_mib += memory_mib;
-  load.replica_count += limits::kReplicaCount;
+  add_ticket_load(load, ticket);
 }
 
 void AdmissionQueue::shed_arenas(Instant now) {
@@ -182,6 +197,7 @@ void AdmissionQueue::shed_hot_arenas(Instant now) {
 void AdmissionQueue::hold_arena(AdmissionTicket& ticket, Instant now) {
   shed_at_ = ticket.waiting_since_ = now;
   ticket.unlink();
+  ticket.admitted_hook_.unlink();
   waiting_tickets_.push_front(ticket);
 }
 

@@ -20,6 +20,7 @@ class AdmissionTicket : public boost::intrusive::list_base_hook<
   /// Call it when the arena stops.
   void release() {
     unlink();
+    admitted_hook_.unlink();
     waiting_since_ = kNever;
     admitted_at_ = kNever;
   }
@@ -27,6 +28,10 @@ class AdmissionTicket : public boost::intrusive::list_base_hook<
  private:
   friend class AdmissionQueue;
 
+  using Hook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  Hook admitted_hook_;
   Instant waiting_since_ = kNever;
   Instant admitted_at_ = kNever;
   Duration tick_cost_{};
@@ -38,6 +43,15 @@ class AdmissionTicket : public boost::intrusive::list_base_hook<
 /// that wait only for a thread. Holds one ticket per live arena at most. Performs no I/O.
 class AdmissionQueue {
  public:
+  /// Admissions that the simulators' loads may not include.
+  struct UnreportedLoad {
+    Instant expires_at;
+    double core_count = 0;
+    double hot_core_count = 0;
+    double memory_mib = 0;
+    double replica_count = 0;
+  };
+
   /// `share` is the part of the headroom that this sequencer may use before the loads show it.
   /// `draw` is a random fraction.
   void set_capacity(const Capacity& capacity, double share, double draw, Instant now);
@@ -47,20 +61,19 @@ class AdmissionQueue {
   /// Returns false if the simulators lack the memory for an optional checkpoint of a world of
   /// `memory_kib`, beside the recent ones.
   [[nodiscard]] bool try_reserve_checkpoint(uint32_t memory_kib, Instant now);
+  /// Returns the load of the admitted tickets that the loads at `measured_at` may not include.
+  [[nodiscard]] UnreportedLoad compute_load_since(Instant measured_at) const;
 
  private:
   using Tickets =
       boost::intrusive::list<AdmissionTicket, boost::intrusive::constant_time_size<false>>;
+  using AdmittedTickets =
+      boost::intrusive::list<AdmissionTicket,
+                             boost::intrusive::member_hook<AdmissionTicket, AdmissionTicket::Hook,
+                                                           &AdmissionTicket::admitted_hook_>,
+                             boost::intrusive::constant_time_size<false>>;
 
-  /// Admissions that the simulators' loads may not include yet.
-  struct UnreportedLoad {
-    Instant expires_at;
-    double core_count = 0;
-    double hot_core_count = 0;
-    double memory_mib = 0;
-    double replica_count = 0;
-  };
-
+  static void add_ticket_load(UnreportedLoad& load, const AdmissionTicket& ticket);
   /// Admits the waiting `ticket` if it fits and no earlier one lacks a resource that it needs.
   void try_admit(AdmissionTicket& ticket, double draw, Instant now);
   void shed_arenas(Instant now);
@@ -74,6 +87,8 @@ class AdmissionQueue {
   /// A ticket waits for a resource that all arenas need, or that hot ones need.
   bool is_blocked_ = false;
   bool is_hot_blocked_ = false;
+  /// Oldest first.
+  AdmittedTickets admitted_tickets_;
   /// Recently admitted beside established arenas; oldest first.
   Tickets revocable_tickets_;
   /// One element per recent set_capacity().

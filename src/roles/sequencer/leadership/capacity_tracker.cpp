@@ -17,6 +17,8 @@ constexpr Duration kCapacityHistoryDuration = 1s;
 constexpr Duration kLoadDelay = 3s;
 /// Covers a restart, and bounds the wait in a full cluster that has lost a simulator for good.
 constexpr Duration kRebuildTimeout = 60s;
+/// Bounds that wait while simulators restart in turn without a pause of kLoadDelay.
+constexpr Duration kOutageDurationMax = 5min;
 
 pb::NodeLoad make_idle_load(const pb::NodeLoad& load) {
   pb::NodeLoad idle_load;
@@ -28,12 +30,12 @@ pb::NodeLoad make_idle_load(const pb::NodeLoad& load) {
   return idle_load;
 }
 
-void limit_budget(Budget& budget, const Budget& earlier) {
+void limit_budget(Budget& budget, const Budget& earlier, double admitted_amount) {
   // Only a present excess takes admissions back, so it is neither hidden nor added.
   if (budget.get_headroom() < 0 || std::isinf(earlier.limit)) {
     return;
   }
-  double headroom = std::max(earlier.get_headroom(), 0.0);
+  double headroom = std::max(earlier.get_headroom() - admitted_amount, 0.0);
   if (budget.limit > 0) {
     headroom = std::min(headroom, budget.get_headroom());
   }
@@ -48,23 +50,33 @@ void CapacityTracker::handle_disconnection(NodeId node_id, Instant now) {
   // In a sparse cluster, a link without replicas also closes when it is no longer needed.
   if (node != nullptr && node->description().role() == pb::NODE_ROLE_SIMULATOR &&
       (!cluster_.get_map().is_sparse() || reports_.contains(node_id))) {
-    outage_ = {.started_at = outage_ ? outage_->started_at : now, .observed_at = now};
+    if (!outage_) {
+      outage_ = Outage{.started_at = now};
+    }
+    if (outage_->simulator_ids.insert(node_id).second) {
+      outage_->expires_at =
+          std::min(now + kRebuildTimeout, outage_->started_at + kOutageDurationMax);
+    }
+    outage_->observed_at = now;
   }
 }
 
-void CapacityTracker::limit_headroom(Capacity& capacity, Instant now) {
+void CapacityTracker::limit_headroom(Capacity& capacity, const AdmissionQueue& queue, double share,
+                                     Instant now) {
   const auto lacks_replicas = [](const pb::PartitionEntry& partition) {
     return partition.load().under_replicated_arena_count() != 0;
   };
   if (outage_ && std::ranges::any_of(cluster_.get_map().partitions(), lacks_replicas)) {
     outage_->observed_at = now;
   }
-  if (outage_ &&
-      now < std::min(outage_->started_at + kRebuildTimeout, outage_->observed_at + kLoadDelay)) {
+  if (outage_ && now < std::min(outage_->expires_at, outage_->observed_at + kLoadDelay)) {
     for (const auto& [time, earlier] : recent_capacities_) {
-      limit_budget(capacity.cores, earlier.cores);
-      limit_budget(capacity.hot_cores, earlier.hot_cores);
-      limit_budget(capacity.memory_mib, earlier.memory_mib);
+      const auto admitted = queue.compute_load_since(time);
+      limit_budget(capacity.cores, earlier.cores, admitted.core_count / share);
+      limit_budget(capacity.hot_cores, earlier.hot_cores, admitted.hot_core_count / share);
+      limit_budget(capacity.memory_mib, earlier.memory_mib, admitted.memory_mib / share);
+      // Keeps admissions revocable, since no load corrects their estimates without simulators.
+      capacity.has_established_arenas |= earlier.has_established_arenas;
     }
     return;
   }
@@ -106,8 +118,9 @@ void CapacityTracker::update_queue(AdmissionQueue& queue, Instant now) {
   }
   Capacity capacity = compute_capacity(nodes);
   capacity.is_closed = is_closed;
-  limit_headroom(capacity, now);
-  queue.set_capacity(capacity, 1.0 / std::max(sequencer_count, 1), random_.draw_fraction(), now);
+  const double share = 1.0 / std::max(sequencer_count, 1);
+  limit_headroom(capacity, queue, share, now);
+  queue.set_capacity(capacity, share, random_.draw_fraction(), now);
 }
 
 }  // namespace tickarena

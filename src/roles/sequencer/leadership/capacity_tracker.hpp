@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/random.hpp"
 #include "cluster/cluster_client.hpp"
@@ -32,13 +33,17 @@ class CapacityTracker {
 
   struct Outage {
     Instant started_at;
+    /// Only a simulator's first exit extends `expires_at`, so that a crash loop does not.
+    std::set<NodeId> simulator_ids;
+    Instant expires_at;
     /// When a simulator was last lost, or an arena last lacked a replica.
     Instant observed_at;
   };
 
   /// What a simulator's exit frees is needed again for its replicas. So until they are rebuilt,
-  /// this keeps `capacity` from having more headroom than before that exit.
-  void limit_headroom(Capacity& capacity, Instant now);
+  /// this keeps `capacity` from having more headroom than before that exit, less what was admitted
+  /// since. `queue` is taken to have made `share` of the cluster's admissions.
+  void limit_headroom(Capacity& capacity, const AdmissionQueue& queue, double share, Instant now);
 
   const ClusterClient& cluster_;
   Random random_;

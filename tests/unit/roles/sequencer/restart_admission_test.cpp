@@ -14,6 +14,13 @@ class FullMemory : public SequencerFixture {
   static constexpr int kArenaCount = 60;
 
   void SetUp() override {
+    create_arenas();
+    wake_arenas(0, kArenaCount);
+    simulation.run_for(20s);
+    ASSERT_THAT(get_replicas().size(), testing::AllOf(testing::Gt(30), testing::Lt(36)));
+  }
+
+  void create_arenas() {
     start_cluster();
     for (const auto& [node_id, simulator] : simulators) {
       configure_simulator(*simulator);
@@ -21,26 +28,27 @@ class FullMemory : public SequencerFixture {
     for (int index = 0; index < kArenaCount; ++index) {
       arena_ids_.push_back({create_arena(std::to_string(index)).arena().arena_id()});
     }
-    for (const ArenaId id : arena_ids_) {
-      arena_id = id;
+  }
+
+  void wake_arenas(size_t begin_index, size_t end_index) {
+    for (size_t index = begin_index; index < end_index; ++index) {
+      arena_id = arena_ids_.at(index);
       open_session({});
     }
-    simulation.run_for(20s);
-    ASSERT_THAT(get_replicas().size(), testing::AllOf(testing::Gt(30), testing::Lt(36)));
   }
 
-  void stop_simulator() {
-    get_machine(kFirstSimulatorId).kill_process();
-    simulators.erase(kFirstSimulatorId);
+  void stop_simulator(NodeId node_id = kFirstSimulatorId) {
+    get_machine(node_id).kill_process();
+    simulators.erase(node_id);
   }
 
-  FakeSimulator& start_simulator() {
-    start_node(kFirstSimulatorId);
-    configure_simulator(*simulators.at(kFirstSimulatorId));
-    return *simulators.at(kFirstSimulatorId);
+  FakeSimulator& start_simulator(NodeId node_id = kFirstSimulatorId) {
+    start_node(node_id);
+    configure_simulator(*simulators.at(node_id));
+    return *simulators.at(node_id);
   }
 
-  /// Returns those of a simulator that is never stopped.
+  /// Returns those of the second simulator.
   const std::map<ArenaId, FakeSimulator::Replica>& get_replicas() {
     return simulators.at(kFirstSimulatorId.next())->replicas;
   }
@@ -84,10 +92,36 @@ TEST_F(FullMemory, RestartOfASimulatorAdmitsNoWaitingArena) {
   wait_until([&] { return get_replicas().size() == arena_count; });
 }
 
+TEST_F(FullMemory, RollingRestartOfOverAMinuteAdmitsNoWaitingArena) {
+  const size_t arena_count = get_replicas().size();
+  for (const NodeId node_id :
+       {kFirstSimulatorId, kFirstSimulatorId.next(), kFirstSimulatorId.next().next()}) {
+    stop_simulator(node_id);
+    simulation.run_for(25s);
+    const auto& replicas = start_simulator(node_id).replicas;
+    wait_until([&] { return replicas.size() >= arena_count; });
+  }
+  simulation.run_for(10s);
+  EXPECT_EQ(get_replicas().size(), arena_count);
+}
+
 TEST_F(FullMemory, MemoryOfASimulatorThatStaysDownIsUsedAfterAMinute) {
   const size_t arena_count = get_replicas().size();
   stop_simulator();
   simulation.run_for(65s);
+  EXPECT_GT(get_replicas().size(), arena_count);
+}
+
+TEST_F(FullMemory, RepeatedExitsOfOneSimulatorDoNotExtendTheMinute) {
+  const size_t arena_count = get_replicas().size();
+  for (int index = 0; index < 2; ++index) {
+    stop_simulator();
+    simulation.run_for(20s);
+    start_simulator();
+    simulation.run_for(1s);
+  }
+  stop_simulator();
+  simulation.run_for(25s);
   EXPECT_GT(get_replicas().size(), arena_count);
 }
 
@@ -106,6 +140,23 @@ TEST_F(FullMemory, ArenasFitAfterAnOutageOfOverAMinute) {
   simulation.run_for(70s);
   start_simulator();
   simulation.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_replicas().size(), arena_count), "arena_count");
+}
+
+// Known issue U32.
+TEST_F(FullMemory, LossOfTheControllersLeaderAdmitsNoWaitingArena) {
+  const size_t arena_count = get_replicas().size();
+  // A simulator sends no direct report to a sequencer that leads none of its replicas.
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->direct_load.reset();
+  }
+  simulation.run_for(3s);
+  ASSERT_EQ(get_replicas().size(), arena_count);
+  const ClusterClient& cluster = *clusters.at(wait_for_leader());
+  clusters.at(cluster.find_leader(kControllerPartitionId).value())
+      ->announce_leadership(kControllerPartitionId, {cluster.get_map().term()}, false);
+  wait_until([&] { return !cluster.find_leader(kControllerPartitionId); });
+  simulation.run_for(3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_replicas().size(), arena_count), "arena_count");
 }
 
@@ -132,6 +183,39 @@ TEST_F(FullMemory, ArenasThatEndTogetherCopyOnlyAFewWorldsAtOnce) {
   // Each arena hibernates right after its final checkpoint.
   const size_t copy_count = arena_count - get_replicas().size();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(copy_count, 8), "copy_count");
+}
+
+/// 33 arenas fit.
+class PartlyUsedMemory : public FullMemory {
+ protected:
+  static constexpr size_t kRunningCount = 24;
+
+  void SetUp() override {
+    create_arenas();
+    wake_arenas(0, kRunningCount);
+    simulation.run_for(20s);
+    ASSERT_EQ(get_replicas().size(), kRunningCount);
+  }
+};
+
+TEST_F(PartlyUsedMemory, OutageAdmitsArenasOnlyUpToTheEarlierHeadroom) {
+  stop_simulator();
+  wake_arenas(kRunningCount, kArenaCount);
+  simulation.run_for(10s);
+  EXPECT_GE(get_replicas().size(), kRunningCount + 3);
+  start_simulator();
+  simulation.run_for(20s);
+  EXPECT_THAT(get_replicas().size(), testing::AllOf(testing::Gt(30), testing::Lt(36)));
+}
+
+TEST_F(PartlyUsedMemory, ArenaThatEndsDuringAnOutageReturnsItsHeadroom) {
+  stop_simulator();
+  for (size_t index = kRunningCount; index < kRunningCount + 15; ++index) {
+    wake_arenas(index, index + 1);
+    simulation.run_for(2s);
+    ASSERT_TRUE(get_replicas().contains(arena_id)) << index;
+    delete_arena(arena_id);
+  }
 }
 
 using FullCores = SequencerFixture;
@@ -165,6 +249,39 @@ TEST_F(FullCores, RestartOfAllSimulatorsAdmitsNoWaitingArena) {
   configure_simulators();
   simulation.run_for(10s);
   EXPECT_EQ(simulators.at(kFirstSimulatorId)->replicas.size(), arena_count);
+}
+
+TEST_F(FullCores, AdmissionDuringAnOutageOfAllSimulatorsIsRevocable) {
+  start_cluster();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->direct_load.emplace();
+  }
+  const ArenaId first_id = arena_id;
+  const ArenaId second_id{create_arena("second").arena().arena_id()};
+  open_session({});
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->direct_load->set_is_established(true);
+  }
+  simulation.run_for(3s);
+  for (const auto& [node_id, simulator] : simulators) {
+    get_machine(node_id).kill_process();
+  }
+  simulation.run_for(3s);
+  arena_id = second_id;
+  open_session({});
+  for (const auto& [node_id, simulator] : simulators) {
+    start_node(node_id);
+    simulator->tick_cost = 15ms;
+    simulator->direct_load.emplace();
+  }
+  const auto& replicas = simulators.at(kFirstSimulatorId)->replicas;
+  wait_until([&] { return replicas.contains(second_id); });
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->direct_load->set_congestion_duration_ms(2000);
+  }
+  simulation.run_for(10s);
+  EXPECT_TRUE(replicas.contains(first_id));
+  EXPECT_FALSE(replicas.contains(second_id));
 }
 
 }  // namespace
