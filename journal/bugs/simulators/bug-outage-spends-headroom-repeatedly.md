@@ -9,7 +9,7 @@ Admissions during an outage also stay revocable, so an excess of cores is taken 
 
 **Failed first.** Without that last part, three of four runs ended with 4 to 7 overloaded arenas on the cores for 2.
 
-**Measured**, one run each: 78% with one simulator down, 93% with all down, 86% after the rolling restart, each with 10 arenas. Three runs of three ended with 2 arenas on the cores for 2, and the first at 60 ticks/s.
+**Measured**, one run each without and with that part: 78-81% with one simulator down, 93-95% with all down, 86-95% after the rolling restart, each with 10 arenas. Three runs of three ended with 2 arenas on the cores for 2, and the first at 60 ticks/s.
 
 **Remaining (U32).**
 
