@@ -4,7 +4,7 @@
 
 **Causes.** Nothing subtracted admissions from the earlier headroom, and the queue forgets them after 400 ms. And a rolling restart was one outage, whose 60 s ran from the first exit.
 
-**Fix.** A sequencer subtracts the arenas that it has admitted since and that still run, times the number of sequencers. Each simulator's first exit restarts the 60 s, up to 5 minutes in all. A crash loop of one simulator does not.
+**Fix.** A sequencer subtracts the arenas that it has admitted since and that still run, times the number of sequencers. Each simulator's first exit restarts that limit, now 30 s, up to 5 minutes in all. A crash loop of one simulator does not.
 Admissions during an outage also stay revocable, so an excess of cores is taken back.
 
 **Failed first.** Without that last part, three of four runs ended with 4 to 7 overloaded arenas on the cores for 2.
@@ -20,4 +20,4 @@ Admissions during an outage also stay revocable, so an excess of cores is taken 
 
 **Cost.** During an outage, an arena that exceeds its sequencer's remaining share waits even if the others leave theirs unused. Each ticket has two more pointers.
 
-**Tests.** `PartlyUsedMemory.*`, `FullCores.AdmissionDuringAnOutageOfAllSimulatorsIsRevocable`, `FullMemory.RollingRestartOfOverAMinuteAdmitsNoWaitingArena` and `FullMemory.RepeatedExitsOfOneSimulatorDoNotExtendTheMinute`.
+**Tests.** `PartlyUsedMemory.*`, `FullCores.AdmissionDuringAnOutageOfAllSimulatorsIsRevocable`, `FullMemory.RollingRestartOfOverAMinuteAdmitsNoWaitingArena` and `FullMemory.RepeatedExitsOfOneSimulatorDoNotExtendTheReservation`.

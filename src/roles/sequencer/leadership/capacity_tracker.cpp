@@ -16,7 +16,7 @@ constexpr Duration kCapacityHistoryDuration = 1s;
 /// Within this time, the loads show an arena that lacks a replica, or the usage of a rebuilt one.
 constexpr Duration kLoadDelay = 3s;
 /// Covers a restart, and bounds the wait in a full cluster that has lost a simulator for good.
-constexpr Duration kRebuildTimeout = 60s;
+constexpr Duration kRebuildTimeout = 30s;
 /// Bounds that wait while simulators restart in turn without a pause of kLoadDelay.
 constexpr Duration kOutageDurationMax = 5min;
 

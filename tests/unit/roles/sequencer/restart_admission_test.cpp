@@ -105,14 +105,14 @@ TEST_F(FullMemory, RollingRestartOfOverAMinuteAdmitsNoWaitingArena) {
   EXPECT_EQ(get_replicas().size(), arena_count);
 }
 
-TEST_F(FullMemory, MemoryOfASimulatorThatStaysDownIsUsedAfterAMinute) {
+TEST_F(FullMemory, MemoryOfASimulatorThatStaysDownIsUsedAfterHalfAMinute) {
   const size_t arena_count = get_replicas().size();
   stop_simulator();
-  simulation.run_for(65s);
+  simulation.run_for(35s);
   EXPECT_GT(get_replicas().size(), arena_count);
 }
 
-TEST_F(FullMemory, RepeatedExitsOfOneSimulatorDoNotExtendTheMinute) {
+TEST_F(FullMemory, RepeatedExitsOfOneSimulatorDoNotExtendTheReservation) {
   const size_t arena_count = get_replicas().size();
   for (int index = 0; index < 2; ++index) {
     stop_simulator();
